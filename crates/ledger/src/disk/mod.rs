@@ -21,6 +21,7 @@ mod header_tree;
 mod interrupted;
 mod label;
 mod last_certificate;
+mod last_copy;
 mod mirror;
 mod open;
 mod recovery;
@@ -39,14 +40,17 @@ use std::{
     sync::Arc,
 };
 
-use larkspur_proof::{FinalRound, Round, Transaction};
+use larkspur_proof::{FinalRound, Height, Round, Transaction};
 
 pub(crate) use self::{
     batches::{BatchWriter, Batches},
     rounds::Rounds,
     validity::create_old_copy,
 };
-use self::{commit_point::CommitPoint, label::VERSION, scrub::Scrubber, small_files::SmallFiles};
+use self::{
+    commit_point::CommitPoint, label::VERSION, last_copy::LOST_MARK, scrub::Scrubber,
+    small_files::SmallFiles,
+};
 pub use self::{directories::Directories, validity::create_directories};
 
 const STORE: &str = "batches";
@@ -89,6 +93,13 @@ pub enum DiskError {
     /// Each directory has run without the other, and they contradict each other (G23).
     #[error("{0} and {1} have diverged: each has recorded something that the other contradicts")]
     Diverged(PathBuf, PathBuf),
+    /// A directory is being restored, and the other lacks a batch that members may have pruned (G23a).
+    #[error(
+        "batch {1} is not intact in {0}, so the directory that was replaced may have its last copy. \
+         Start with that one again, and replace it once the metrics `unscrubbed` and \
+         `damaged_batches` are 0. If it is lost, create the file `{LOST_MARK}` in either directory"
+    )]
+    LastCopy(PathBuf, Height),
     /// The ledger was shown its own signature on something that the directory does not have (G22).
     #[error("{0} is out of date: the ledger has signed {1}, which this directory does not have")]
     OutOfDate(PathBuf, String),

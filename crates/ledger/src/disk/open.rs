@@ -12,6 +12,7 @@ use super::{
     header_tree::HeaderTree,
     interrupted,
     label::{Kind, Label, LedgerId},
+    last_copy::LastCopies,
     mirror::Mirror,
     recovery,
     restore::{self, FoundStore},
@@ -62,7 +63,11 @@ impl Disk {
         // The newer commit point goes to both directories before any own file is restored. So one
         // whose restore is interrupted ends before its commit point, and cannot start alone.
         let point = saved.unwrap_or(CommitPoint { posted, ..shared });
-        let stores = restore::open_stores(stores, &headers, committee, posted, &point)?;
+        let last_copies =
+            LastCopies { dirs, committee, headers: &headers, rounds: &rounds, settled };
+        let stores =
+            restore::open_stores(stores, &headers, committee, (posted, &point), &last_copies)?;
+        last_copies.use_up_marks()?;
 
         // A round is written only once all that it covers, and the round before, have been synced.
         let synced_rounds = committed_rounds.max(round.0.saturating_sub(1) * ROUND_BYTES);

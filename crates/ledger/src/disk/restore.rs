@@ -11,6 +11,7 @@ use larkspur_store::{Damage, Error, Opening, Options, Outline, Reader, ResumesFr
 use super::{
     CommitPoint, DiskError,
     batches::HeaderRecord,
+    last_copy::LastCopies,
     mirror::Mirror,
     stores::{self, StoreCopy, Stores},
 };
@@ -69,14 +70,18 @@ pub(super) fn open_stores(
     [first, second]: [FoundStore; 2],
     headers: &Arc<Mirror>,
     committee: &Committee,
-    posted: Height,
-    point: &CommitPoint,
+    (posted, point): (Height, &CommitPoint),
+    last_copies: &LastCopies,
 ) -> Result<[Store; 2], DiskError> {
     if first.newest() < second.newest() {
-        let [second, first] = open_stores([second, first], headers, committee, posted, point)?;
+        let [second, first] =
+            open_stores([second, first], headers, committee, (posted, point), last_copies)?;
         return Ok([first, second]);
     }
-    let source_end = first.newest();
+    let (source_end, source_path) = (first.newest(), first.path.clone());
+    if second.newest() < source_end && source_end < posted {
+        last_copies.may_pass_over(&source_path, source_end.next())?;
+    }
     let (source, mut shorter) = (first.open(headers, posted, point)?, second);
     let mut height = shorter.newest();
     if height < source_end {
@@ -95,7 +100,12 @@ pub(super) fn open_stores(
     // A store passes over a batch only as it is opened, so each gap in the source takes a turn.
     loop {
         while height < posted && intact(&source.reader, height.next())?.is_none() {
-            height = if height < source_end { height.next() } else { posted };
+            if height < source_end {
+                height = height.next();
+                last_copies.may_pass_over(&source_path, height)?;
+            } else {
+                height = posted;
+            }
         }
         let path = shorter.path.clone();
         let is_empty = std::mem::take(&mut begins_midway) && height.next() == source_start;

@@ -13,6 +13,7 @@ use larkspur_store::DirectoryRole;
 use super::{
     At, Directories, DiskError, STORE,
     label::{self, Kind, Label, LedgerId},
+    last_copy,
     mirror::Mirror,
     target,
 };
@@ -45,7 +46,8 @@ pub(crate) fn create_old_copy(dirs: &Directories, key: &PublicKey) -> Result<(),
         if !has_only(dir, |it| {
             it.starts_with(target::FILE_NAME) || (it == STORE && has_no_batches)
         })? {
-            return Ok(());
+            // It is a backup, and the directories that it replaces are lost.
+            return last_copy::mark_others_lost(dirs);
         }
     }
     target::write(dirs, &Default::default())?;

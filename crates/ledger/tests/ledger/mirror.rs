@@ -658,6 +658,56 @@ async fn a_restore_passes_over_a_batch_that_is_damaged_in_the_only_copy() {
     }
 }
 
+/// A stopped ledger whose first batch members may have pruned. It has rotted in `dir`, unseen.
+async fn with_rot_in_an_old_batch(dir: &str) -> Stage {
+    let mut stage = Stage::new().await;
+    let mut later = vec![stage.log.absorb(now_ms(), &stage.rounds[0], Vec::new())];
+    let lookback = stage.ledger.fixture.committee.lookback();
+    later.extend((0..lookback).map(|_| stage.log.append(stage.log.last.log_time_ms + 1, vec![])));
+    for batches in later.chunks(100) {
+        stage.ledger.post(&Vec::from_iter(batches)).await.unwrap();
+    }
+    stage.ledger.close().await;
+    stage.ledger.restart();
+    stage.ledger.stop();
+    stage.flip(dir, 0);
+    stage
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_directory_is_not_replaced_while_it_has_the_last_intact_copy_of_a_batch() {
+    for [stays, moves] in PAIRS {
+        let mut stage = with_rot_in_an_old_batch(stays).await;
+        let [path, unplugged] = [moves, "unplugged"].map(|name| stage.ledger.file(name));
+        fs::rename(&path, &unplugged).unwrap();
+        for _ in 0..2 {
+            let refusal =
+                stage.ledger.start().expect_err("it went on without the batch").to_string();
+            assert!(refusal.contains("batch 1 is not intact"), "{refusal}");
+        }
+        fs::remove_dir_all(&path).and_then(|()| fs::rename(&unplugged, &path)).unwrap();
+        stage.ledger.start().unwrap();
+        stage.await_replacement(stays, 1).await;
+        stage.remove(moves);
+        stage.ledger.start().unwrap();
+        assert_eq!(stage.ledger.inclusion(&stage.posted[0]).await, Ok(Settled(at(0, 0))));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn an_operator_can_say_for_one_start_that_the_other_directory_is_lost() {
+    let [stays, lost] = DIRS;
+    let mut stage = with_rot_in_an_old_batch(stays).await;
+    stage.remove(lost);
+    let mark = stage.ledger.file(stays).join("other-directory-lost");
+    fs::write(&mark, []).unwrap();
+    stage.ledger.start().unwrap();
+    assert!(!mark.exists());
+    stage.ledger.restart();
+    assert_eq!(stage.ledger.inclusion(&stage.posted[0]).await, Err(Code::Internal));
+    assert_eq!(stage.ledger.inclusion(&stage.posted[1]).await, Ok(Settled(at(0, 1))));
+}
+
 #[test]
 fn a_directory_with_both_copies_in_it_is_refused_and_left_as_it_is() {
     let mut ledger = TestLedger::new();

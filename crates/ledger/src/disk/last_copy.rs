@@ -1,0 +1,66 @@
+//! Last copies (G23a). A start that fills one directory from the other may find a batch damaged there.
+//! The directory that was replaced may then have the last intact copy, and its operator will delete
+//! it once the ledger answers.
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
+
+use larkspur_chain::{ChainState, HistoryBound};
+use larkspur_proof::{Committee, Height, Round};
+use larkspur_store::durable::sync_name;
+
+use super::{At, Directories, DiskError, Rounds, batches::HeaderRecord, mirror::Mirror};
+
+/// A file of this name, in either directory, says that there is no replaced directory to go back to.
+pub(super) const LOST_MARK: &str = "other-directory-lost";
+
+/// Decides which batches a start may leave without an intact copy.
+pub(super) struct LastCopies<'a> {
+    pub(super) dirs: &'a Directories,
+    /// The first committee has the shortest lifetime, and so promises the least history.
+    pub(super) committee: &'a Committee,
+    pub(super) headers: &'a Mirror,
+    pub(super) rounds: &'a Rounds,
+    pub(super) settled: Height,
+}
+
+impl LastCopies<'_> {
+    /// Fails unless members still have the batch that `store` lacks, or the operator has given it up.
+    pub(super) fn may_pass_over(&self, store: &Path, height: Height) -> Result<(), DiskError> {
+        if self.marks().next().is_some() || self.is_kept_by_members(height)? {
+            return Ok(());
+        }
+        Err(DiskError::LastCopy(store.into(), height))
+    }
+
+    /// The operator's word holds for one start.
+    pub(super) fn use_up_marks(self) -> Result<(), DiskError> {
+        self.marks().try_for_each(|it| fs::remove_file(&it).and_then(|()| sync_name(&it)).at(&it))
+    }
+
+    fn marks(&self) -> impl Iterator<Item = PathBuf> {
+        self.dirs.both().map(|dir| dir.join(LOST_MARK)).into_iter().filter(|it| it.exists())
+    }
+
+    /// Whatever their retention, by the history bound (R18).
+    fn is_kept_by_members(&self, height: Height) -> Result<bool, DiskError> {
+        if height > self.settled {
+            return Ok(true);
+        }
+        let closed_ms = match HeaderRecord::at(self.headers, self.settled)?.header.round() {
+            Round(0) => 0,
+            absorbed => self.rounds.record(absorbed)?.round.header.closed_ms,
+        };
+        let state = ChainState { closed_ms, ..ChainState::genesis(self.committee) };
+        let kept_from_ms = HistoryBound::new(self.committee, &state).log_time_ms();
+        Ok(HeaderRecord::at(self.headers, height)?.header.log_time_ms >= kept_from_ms)
+    }
+}
+
+/// Says for the next start that no directory but these two is left.
+pub(super) fn mark_others_lost(dirs: &Directories) -> Result<(), DiskError> {
+    let mark = dirs.data.join(LOST_MARK);
+    fs::write(&mark, []).at(&mark)
+}
