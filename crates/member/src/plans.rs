@@ -105,18 +105,45 @@ impl Plans {
         let seat = self.seat_in(&next).filter(has_accepted);
         let seat =
             seat.ok_or_else(|| refusal("the running member does not have the keys that signed"))?;
+        self.require_ready_for(&next)?;
+        self.link_ahead(plan, &next, &seat);
+        Ok(if self.status.borrow().must_recover { 0 } else { self.nonce })
+    }
+
+    /// Readiness (N14): repeats the checks of an acceptance, for a plan that both committees have
+    /// signed. This may not be the process that accepted it, nor have the same disk.
+    fn check(&self, plan: &Plan) -> Result<(), Refusal> {
+        let current = self.epochs.known().newest().clone();
+        let next = Arc::new(plan.verify(&current, now_ms()).map_err(refusal)?);
+        let _changing = self.changing.lock();
+        plan.next(self.epochs.known().newest()).map_err(refusal)?;
+        let seat =
+            self.seat_in(&next).ok_or_else(|| refusal("it does not have the plan's keys"))?;
+        self.link_ahead(plan, &next, &seat);
+        if self.status.borrow().must_recover {
+            return Err(refusal("it has lost its safety state"));
+        }
+        self.require_ready_for(&next)
+    }
+
+    fn require_ready_for(&self, next: &Committee) -> Result<(), Refusal> {
         let config = self.connector.settings.borrow().clone();
-        upgrade::check_staged(&config, None, &next).map_err(refusal)?;
-        let status = self.status.borrow().clone();
+        upgrade::check_staged(&config, None, next).map_err(refusal)?;
+        let status = self.status.borrow();
         if !status.voting && status.standby() != Some(Standby::Level) {
             let why = "the member has not caught up, or its clock is wrong: see its /readyz";
             return Err(Refusal::new(Code::CatchingUp, why));
         }
-        if self.submitted.borrow().is_none() {
-            self.connector.open_ahead(&next, &seat);
+        Ok(())
+    }
+
+    /// A plan that has been submitted keeps its links.
+    fn link_ahead(&self, plan: &Plan, next: &Arc<Committee>, seat: &Seat) {
+        let is_held = self.status.borrow().plan.is_some_and(|it| it.digest == plan.digest());
+        if !is_held && self.submitted.borrow().is_none() {
+            self.connector.open_ahead(next, seat);
             self.show(plan, false);
         }
-        Ok(if status.must_recover { 0 } else { self.nonce })
     }
 
     /// Takes a plan that both committees have signed. Of two, it keeps the one that expires later, so
@@ -200,6 +227,16 @@ struct Service(Arc<Plans>);
 
 #[tonic::async_trait]
 impl plans_server::Plans for Service {
+    async fn check(
+        &self,
+        request: Request<v1::PlanRequest>,
+    ) -> tonic::Result<Response<v1::CheckPlanResponse>> {
+        let (connection, plans) = (Connection::of(&request)?, self.0.clone());
+        let check = move || plans.check(&Plan::from_bytes(request.into_inner().plan)?);
+        connection.work(check).await?;
+        Ok(Response::new(v1::CheckPlanResponse {}))
+    }
+
     async fn submit(
         &self,
         request: Request<v1::PlanRequest>,

@@ -1,12 +1,19 @@
 //! Whether a planned committee could begin to work (N14). A closed epoch cannot be opened again, so
 //! whoever submits a plan asks first, and members check what the plan itself shows.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use futures::future::join_all;
-use larkspur_api::v1::{MemberStatus, StatusRequest, member_client::MemberClient};
-use larkspur_proof::{Committee, MemberId, Plan};
+use larkspur_api::{
+    Refusal,
+    v1::{
+        MemberStatus, PlanRequest, StatusRequest, member_client::MemberClient,
+        plans_client::PlansClient,
+    },
+};
+use larkspur_proof::{Committee, MemberId, Plan, codec::Codec};
 use tokio::time::timeout;
+use tonic::Code;
 
 use crate::epochs::dial;
 
@@ -17,36 +24,64 @@ pub fn has_quorum_with_safety_states(plan: &Plan, next: &Committee) -> bool {
     plan.acceptances.iter().filter(|it| it.nonce != 0).count() >= next.quorum()
 }
 
-/// One sentence for each member of `next` that would count toward f from the start.
+/// One sentence for each member of `next` that would count toward f from the start. Each of the others
+/// has shown that it holds the plan, and all of them are linked to each other.
 pub async fn unready_members(plan: &Plan, next: &Committee) -> Vec<String> {
-    let (members, digest) = (&next.file().members, plan.digest());
-    let statuses = join_all(Vec::from_iter(members.iter().map(|it| status(it.url.clone())))).await;
-    // Only a process that holds the plan has opened its links, and only to others of its version.
-    let holder = |id: MemberId| statuses[id.index()].as_ref().filter(|it| it.plan == digest.0[..]);
-    let unlinked = |id, own: &MemberStatus| {
-        let peers = next.ids().filter(|&peer| {
-            let is_expected =
-                peer != id && holder(peer).is_some_and(|it| it.protocol == own.protocol);
-            is_expected && !own.plan_connected.contains(&peer.0.into())
-        });
-        Vec::from_iter(peers.map(|peer| members[peer.index()].name.as_str()))
-    };
-    let flaw = |id: MemberId| {
-        let (name, url) = (&members[id.index()].name, &members[id.index()].url);
-        if plan.acceptances.iter().any(|it| it.member == id && it.nonce == 0) {
-            return Some(format!("{name} has lost its safety state"));
-        }
-        if statuses[id.index()].is_none() {
-            return Some(format!("{name} does not answer at {url}"));
-        }
-        let unlinked = unlinked(id, holder(id)?);
-        (next.size() - unlinked.len() < next.quorum())
-            .then(|| format!("{name} has no link to {}", unlinked.join(", ")))
-    };
-    next.ids().filter_map(flaw).collect()
+    let urls = next.file().members.iter().map(|it| it.url.clone());
+    let answers = join_all(Vec::from_iter(urls.map(|url| ask(url, plan)))).await;
+    flaws(plan, next, &answers)
 }
 
-async fn status(url: String) -> Option<MemberStatus> {
-    let mut member = MemberClient::new(dial(url).await.ok()?);
-    Some(timeout(ANSWER_TIME, member.status(StatusRequest {})).await.ok()?.ok()?.into_inner())
+fn flaws(plan: &Plan, next: &Committee, answers: &[Option<Answer>]) -> Vec<String> {
+    let (members, digest) = (&next.file().members, plan.digest());
+    let name = |id: MemberId| members[id.index()].name.as_str();
+    let holder = |id: MemberId| {
+        answers[id.index()].as_ref().map(|it| &it.status).filter(|it| it.plan == digest.0[..])
+    };
+    let own_flaw = |id: MemberId| match &answers[id.index()] {
+        _ if plan.acceptances.iter().any(|it| it.member == id && it.nonce == 0) => {
+            Some("has lost its safety state".to_owned())
+        }
+        None => Some(format!("does not answer at {}", members[id.index()].url)),
+        Some(Answer { objection: Some(it), .. }) => Some(format!("is not ready ({})", it.message)),
+        Some(_) => holder(id).is_none().then(|| "does not hold the plan".to_owned()),
+    };
+    let unlinked = |id: MemberId| {
+        let lacks =
+            |status: &MemberStatus, peer: MemberId| !status.plan_connected.contains(&peer.0.into());
+        // Releases that speak different protocols can link only once both have been upgraded.
+        next.ids().filter(move |&peer| {
+            holder(id).zip(holder(peer)).is_some_and(|(own, other)| {
+                peer != id && own.protocol == other.protocol && lacks(own, peer) && lacks(other, id)
+            })
+        })
+    };
+    let mut flaws = BTreeMap::from_iter(next.ids().filter_map(|id| Some((id, own_flaw(id)?))));
+    loop {
+        let is_ready = |id: &MemberId| !flaws.contains_key(id);
+        let missing_links = |id| (unlinked(id).filter(is_ready).count(), id);
+        let Some((1.., worst)) = next.ids().filter(is_ready).map(missing_links).max() else {
+            return flaws.into_iter().map(|(id, flaw)| format!("{} {flaw}", name(id))).collect();
+        };
+        let peers = Vec::from_iter(unlinked(worst).map(name)).join(", ");
+        flaws.insert(worst, format!("has no link to {peers}"));
+    }
+}
+
+/// What a member says once it has been shown a plan.
+struct Answer {
+    objection: Option<Refusal>,
+    status: MemberStatus,
+}
+
+async fn ask(url: String, plan: &Plan) -> Option<Answer> {
+    let (channel, request) = (dial(url).await.ok()?, PlanRequest { plan: plan.to_bytes().into() });
+    let calls = async {
+        let refusal = PlansClient::new(channel.clone()).check(request).await.err();
+        // A release without this call holds the plan only if the same process has accepted it.
+        let objection = refusal.filter(|it| it.code() != Code::Unimplemented).map(Refusal::from);
+        let status = MemberClient::new(channel).status(StatusRequest {}).await.ok()?.into_inner();
+        Some(Answer { objection, status })
+    };
+    timeout(ANSWER_TIME, calls).await.ok()?
 }

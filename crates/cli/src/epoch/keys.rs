@@ -88,7 +88,8 @@ pub async fn retire(args: RetireArgs, output: Output) -> Result {
         return Err(anyhow!("batch {last}, the last of the old keys' epoch, has not settled yet"))
             .advise("nothing was erased: try again after the ledger's next round");
     }
-    if !config.key_command.is_empty() {
+    // The new keys are in the file beside `key` only if no command gives them.
+    if !config.key_command.is_empty() || !config.next_key_command.is_empty() {
         let text = "Now move `next_key_command` to `key_command`, and delete the old secret.";
         return output.print(&json!({ "erased": false }), text);
     }

@@ -3,7 +3,7 @@
 use std::{path::PathBuf, time::Duration};
 
 use anyhow::anyhow;
-use larkspur_client::{Client, Code};
+use larkspur_client::{Client, Code, Error};
 use larkspur_member::operator;
 use larkspur_proof::{Committee, Committees, Plan};
 use serde_json::json;
@@ -57,7 +57,7 @@ pub async fn run(args: Args, output: Output) -> Result {
     let closing = carry_out(&client, known.newest(), &plan);
     let known =
         timeout(Duration::from_secs(args.timeout.into()), closing).await.map_err(|_| {
-            Failure::new(Exit::Unknown, anyhow!("the epoch has not closed yet"))
+            Failure::new(Exit::Unknown, anyhow!("no server has shown that the epoch has closed"))
                 .advise("the plan holds until it expires; `larkspur status` shows who has it")
         })??;
     let (epoch, height) = (next.epoch(), known.closings_from(plan.epoch)[0].header().height);
@@ -97,7 +97,11 @@ async fn carry_out(client: &Client, current: &Committee, plan: &Plan) -> Result<
     loop {
         let answers = operator::submit(plan, &current.file().members).await;
         sleep(POLL).await;
-        let known = client.refresh_committees().await.map_err(user::explain)?;
+        let known = match client.refresh_committees().await {
+            // The plan may have been carried out, or still be.
+            Err(Error::Refused(_)) => continue,
+            known => known.map_err(user::explain)?,
+        };
         if known.newest().epoch() > plan.epoch {
             return Ok(known);
         }

@@ -203,6 +203,106 @@ async fn an_epoch_is_not_closed_for_a_committee_that_would_lack_a_quorum() {
     assert_eq!(stage.till.confirm(1).await[0].header().epoch, 2);
 }
 
+/// A process forgets its plan when it restarts, or accepts another.
+#[tokio::test(flavor = "multi_thread")]
+async fn members_that_have_forgotten_the_plan_are_checked_all_the_same() {
+    let stage = Stage::start(committee_of(4)).await;
+    let dir = stage.cluster.layout().dir();
+    let mut joiners = [Joiner::set_up(&stage, "one").await, Joiner::set_up(&stage, "two").await];
+    let (listed, mut processes) = (joiners.each_ref().map(|it| it.config.clone()), Vec::new());
+    let mut restart_with = async |change: fn(&mut Config)| {
+        for mut process in std::mem::take(&mut processes) {
+            Child::kill(&mut process).await.unwrap();
+        }
+        for (joiner, listed) in joiners.iter_mut().zip(&listed) {
+            joiner.config = listed.clone();
+            joiner.configure(change);
+            processes.push(joiner.start());
+            until_readyz_says(&joiner.config, "standby").await;
+        }
+    };
+    let assert_not_ready =
+        async |why| assert_refused(dir, "epoch submit signed.lkpl", 4, why).await;
+    restart_with(|config| config.peer_listen.set_port(0)).await;
+    let digest =
+        plan(dir, "--replace member-2=one/entry.json --replace member-3=two/entry.json").await;
+    sign(dir, &["member-0", "member-1", "member-2", "one", "two"], &digest).await;
+    fs::rename(dir.join("plan.lkpl"), dir.join("signed.lkpl")).unwrap();
+
+    restart_with(|config| config.peer_listen.set_port(0)).await;
+    assert_not_ready("one has no link to member-0, member-1").await;
+    sign(dir, &FOUNDERS[..2], &plan(dir, "").await).await;
+    assert_not_ready("two has no link to member-0, member-1").await;
+    // As when their volumes are mounted late.
+    restart_with(|config| {
+        config.data.set_file_name("unmounted");
+        config.mirror = None;
+    })
+    .await;
+    assert_not_ready("two is not ready (it has lost its safety state)").await;
+    assert_eq!(stage.till.confirm(1).await[0].header().epoch, 1);
+
+    restart_with(|_| {}).await;
+    run(dir, "epoch submit signed.lkpl").await;
+    until_readyz_says(&listed[0], "ok").await;
+    assert_eq!(stage.till.confirm(1).await[0].header().epoch, 2);
+}
+
+/// The lower number dials the higher, so only member-0 lacks a link to the joiner.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_member_that_is_down_does_not_make_up_for_a_missing_link() {
+    let mut stage = Stage::start(committee_of(4)).await;
+    let dir = &stage.cluster.layout().dir().to_owned();
+    let mut deaf = Joiner::set_up(&stage, "deaf").await;
+    deaf.configure(|config| config.peer_listen.set_port(0));
+    let _deaf = deaf.start();
+    until_readyz_says(&deaf.config, "standby").await;
+    let digest = plan(dir, "--replace member-1=deaf/entry.json").await;
+    sign(dir, &["member-0", "member-1", "member-2", "deaf"], &digest).await;
+    stage.hit(Action::Kill, MemberId(3)).await;
+    let flaws = "deaf has no link to member-0; member-3 does not answer";
+    assert_refused(dir, "epoch submit plan.lkpl --quorum", 4, flaws).await;
+    assert_eq!(stage.till.confirm(1).await[0].header().epoch, 1);
+}
+
+/// Without the three that are to leave, the current committee cannot carry the plan out.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_outage_does_not_make_a_submitted_plan_a_failure() {
+    let mut stage = Stage::start(committee_of(7)).await;
+    let dir = &stage.cluster.layout().dir().to_owned();
+    let digest = plan(dir, "--remove member-4 --remove member-5 --remove member-6").await;
+    sign(dir, &[&FOUNDERS[..], &["member-4"]].concat(), &digest).await;
+    for leaver in 4..7 {
+        stage.hit(Action::Kill, MemberId(leaver)).await;
+    }
+    let outage = async {
+        let is_submitted = async || stage.log(MemberId(0)).contains("is_submitted=true");
+        until("the plan is submitted", is_submitted).await;
+        stage.hit_all(Action::Kill).await;
+        stage.cluster.kill_ledger().await;
+    };
+    let submitting = "epoch submit plan.lkpl --timeout 8";
+    tokio::join!(assert_refused(dir, submitting, 5, "no server has shown"), outage);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn retiring_keys_never_puts_a_stale_file_in_their_place() {
+    let (stage, member) = (Stage::start(committee_of(4)).await, MemberId(0));
+    let (dir, key) = (stage.cluster.layout().dir(), stage.config(member).key);
+    run(dir, "epoch new-keys --config member-0/member.toml --out abandoned.json").await;
+    let secret = String::from_utf8(print_new_secret(dir, member).await).unwrap();
+    stage.configure(member, |it| it.next_key_command = vec!["printf".into(), "%s".into(), secret]);
+    kill_process(stage.pid(member), Signal::HUP).unwrap();
+    until("it has reloaded", async || stage.log(member).contains("reloaded")).await;
+    sign(dir, &FOUNDERS, &plan(dir, "--rotate 0.json").await).await;
+    run(dir, "epoch submit plan.lkpl").await;
+    let (old, retiring) =
+        (fs::read(&key).unwrap(), "epoch retire-keys --config member-0/member.toml");
+    until("the keys retire", async || larkspur(dir, retiring).await.0 == 0).await;
+    assert!(fs::read(&key).unwrap() == old, "keys that have no seat were called the new ones");
+    assert_eq!(run(dir, retiring).await["erased"], false);
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_plan_that_is_malformed_expired_short_of_signatures_or_replayed_changes_nothing() {
     let stage = Stage::start(committee_of(4)).await;

@@ -161,7 +161,7 @@ fn forged(network: &Network) -> Transaction {
 }
 
 /// A long plan for the current epoch, which must be hashed before its approval is found false.
-fn forged_plan(network: &Network) -> Request {
+fn forged_plan(network: &Network, method: &str) -> Request {
     let current = network.client.committee();
     let signature = network.sign(0).signature();
     let plan = Plan {
@@ -172,7 +172,8 @@ fn forged_plan(network: &Network) -> Request {
         approvals: vec![Endorsement { member: MemberId(0), nonce: 0, signature }],
         acceptances: Vec::new(),
     };
-    Request::grpc("/larkspur.v1.Plans/Submit", &v1::PlanRequest { plan: plan.to_bytes().into() })
+    let path = format!("/larkspur.v1.Plans/{method}");
+    Request::grpc(&path, &v1::PlanRequest { plan: plan.to_bytes().into() })
 }
 
 fn of_a_member(network: &Network) -> Vec<Attack> {
@@ -213,7 +214,8 @@ fn of_a_member(network: &Network) -> Vec<Attack> {
         Attack::new(Kind::Unread, "many repeats from disk", post_many(settled)),
         Attack::new(Kind::Served, "many forgeries", post_many(&forged(network))),
         Attack::new(Kind::Garbage, "a false token", Request { authorization, ..post }),
-        Attack::new(Kind::Refused, "a false approval", forged_plan(network)),
+        Attack::new(Kind::Refused, "a false approval", forged_plan(network, "Submit")),
+        Attack::new(Kind::Refused, "a false approval", forged_plan(network, "Check")),
     ]
 }
 

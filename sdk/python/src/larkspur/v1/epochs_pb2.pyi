@@ -22,6 +22,10 @@ class PlanRequest(_message.Message):
     plan: bytes
     def __init__(self, plan: _Optional[bytes] = ...) -> None: ...
 
+class CheckPlanResponse(_message.Message):
+    __slots__ = ()
+    def __init__(self) -> None: ...
+
 class SubmitPlanResponse(_message.Message):
     __slots__ = ()
     def __init__(self) -> None: ...
