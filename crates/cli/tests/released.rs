@@ -154,3 +154,12 @@ fn the_archive_and_the_files_that_users_keep_verify_from_the_first_committee_fil
     let plan = Plan::from_bytes(fs::read(released.path("plan.lkpl")).unwrap()).unwrap();
     assert_eq!(plan.verify(&released.first, 0).unwrap().file(), released.known.newest().file());
 }
+
+#[test]
+#[should_panic(expected = "made in epoch 2")]
+fn known_issue_a_receipt_of_a_later_epoch_does_not_verify_by_the_first_committee_file() {
+    let released = Released::unpack();
+    let proofs = "--proof ordered.lksp --closing-proofs epochs.lkcp";
+    released.run(&format!("receipt ordered.lkpc {proofs} --out new.json"));
+    released.run("verify new.json");
+}

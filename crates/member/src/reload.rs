@@ -44,3 +44,24 @@ pub async fn apply(mut settings: watch::Receiver<Config>, gateway: Reloader) {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{KeyRing, Keys};
+
+    /// After a rotation, the operator moves `next_key_command` to `key_command` and deletes the old secret.
+    #[test]
+    #[should_panic(expected = "it still runs the retired secret's command")]
+    fn known_issue_a_second_rotation_by_key_command_needs_a_restart() {
+        let secret = || vec!["printf".into(), "%s".into(), Keys::generate().secret_text()];
+        let any_port = ([127, 0, 0, 1], 0).into();
+        let mut running = Config::new(any_port, any_port, any_port);
+        (running.key_command, running.next_key_command) = (vec!["false".into()], secret());
+        let mut new = running.clone();
+        new.key_command = std::mem::replace(&mut new.next_key_command, secret());
+        assert!(KeyRing::load(&new).is_ok());
+        let keys = KeyRing::load(&running.reloaded(&new).unwrap());
+        assert!(keys.is_ok(), "it still runs the retired secret's command");
+    }
+}

@@ -1,6 +1,6 @@
 //! Bit rot, zeroed blocks, truncation and lost files on several members at once (rule R9).
 
-use larkspur_sim::{Campaign, Damage, Fault, Options, Outcome, Promise, Scenario, run};
+use larkspur_sim::{Campaign, Damage, Fault, LastWrite, Options, Outcome, Promise, Scenario, run};
 
 const EVERYONE: &[u8] = &[0, 1, 2, 3];
 
@@ -72,4 +72,39 @@ fn the_committee_stops_safely_when_a_quorum_loses_its_safety_state() {
         let latest_ms = outcome.published.values().map(|it| it.header.log_time_ms);
         assert!(latest_ms.clone().max().unwrap() - latest_ms.min().unwrap() <= 1_500);
     }
+}
+
+#[test]
+#[should_panic(expected = "nothing settles again")]
+fn known_issue_batches_that_every_holder_loses_before_they_are_posted_stop_settlement() {
+    let broken = |fault| {
+        let scenario = Scenario::calm(0, 4).with(1_000, 2_000, EVERYONE, Fault::LedgerCutOff);
+        let options = Options { only: vec![Promise::Progress], trace: false };
+        run(&scenario.with(2_000, 50, EVERYONE, fault), options).violation.map(|it| it.promise)
+    };
+    assert_eq!(broken(Fault::LostLog), None);
+    let broken = broken(Fault::LostLogAndBodies);
+    assert_ne!(broken, Some(Promise::Progress), "nothing settles again");
+    assert_eq!(broken, None);
+}
+
+/// Member 3 is away until its peers have pruned what it lacks, and the ledger gives it none of that.
+/// With an empty disk it would start midway.
+#[test]
+#[should_panic(expected = "it waits for a batch that nobody has")]
+fn known_issue_a_member_that_needs_a_batch_which_nobody_has_never_catches_up() {
+    let signs_again = |fault| {
+        let mut scenario = Scenario { prunes: true, ..Scenario::calm(0, 4) }
+            .with(1_000, 20_000, &[3], fault)
+            .with(1_000, 90_000, &[3], Fault::LedgerCutOff)
+            .with(70_000, 10, &[0], Fault::Death);
+        scenario.parameters.max_lifetime_ms = 2_000;
+        let outcome = run(&scenario, Options { only: vec![Promise::Settled], trace: false });
+        let began_ms = outcome.published.values().next().unwrap().header.log_time_ms;
+        let mut times_ms = outcome.published.values().map(|it| it.header.log_time_ms - began_ms);
+        // Once member 0 is dead, every certificate needs member 3.
+        times_ms.any(|at_ms| (72_000..90_000).contains(&at_ms))
+    };
+    assert!(signs_again(Fault::Wipe));
+    assert!(signs_again(Fault::Crash(LastWrite::Kept)), "it waits for a batch that nobody has");
 }

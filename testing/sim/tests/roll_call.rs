@@ -33,6 +33,24 @@ fn known_issue_a_whole_quorum_of_lost_disks_stops_the_committee() {
     assert_eq!(broken, None);
 }
 
+/// All that was confirmed has settled, and the ledger shows each old disk a share that it has forgotten.
+#[test]
+#[should_panic(expected = "nothing is lost, and nobody votes again")]
+fn known_issue_a_quorum_of_old_disks_stops_the_committee() {
+    let broken = |old: &[u8]| {
+        let scenario = Scenario::calm(0, 4)
+            .with(500, 5_500, old, Fault::OldDisk)
+            .with(1_000, 5_000, &[3], Fault::Mute(None))
+            .with(3_000, 3_000, &[0, 1, 2], Fault::Mute(None));
+        let only = SAFETY.into_iter().chain([Promise::Progress]).collect();
+        run(&scenario, Options { only, trace: false }).violation.map(|it| it.promise)
+    };
+    assert_eq!(broken(&[0, 1]), None);
+    let broken = broken(&[0, 1, 2]);
+    assert_ne!(broken, Some(Promise::Progress), "nothing is lost, and nobody votes again");
+    assert_eq!(broken, None);
+}
+
 /// Members 0 and 1 lose their disks with the certificates that only they and member 2 have signed.
 #[test]
 fn the_members_wait_for_a_survivor_that_is_away() {

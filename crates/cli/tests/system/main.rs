@@ -13,6 +13,7 @@ mod epochs;
 mod ethereum;
 mod flood;
 mod followers;
+mod known_issues;
 mod old_ledger;
 mod operators;
 mod ports;

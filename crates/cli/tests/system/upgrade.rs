@@ -12,7 +12,7 @@ use tempfile::TempDir;
 use tokio::process::{Child, Command};
 
 use crate::{
-    stage::{BINARY, http_get, metric, seats, until},
+    stage::{BINARY, http_get, larkspur, metric, seats, until},
     till::Till,
 };
 
@@ -172,4 +172,19 @@ async fn a_batch_that_is_damaged_in_every_log_is_repaired_from_the_old_mirrors()
     let _running = (network.start_members(), network.start_ledger());
     network.assert_nothing_is_lost().await;
     network.await_import().await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "it says that nothing has been changed")]
+async fn known_issue_a_failed_first_start_upgrades_the_store_and_says_that_nothing_changed() {
+    let network = Network::unpack().await;
+    let _taken =
+        [100, 200, 300].map(|it| std::net::TcpListener::bind(network.address(it)).unwrap());
+    let manifest = || fs::read(network.dir.path().join("member-0/data/manifest")).unwrap();
+    let (before, start) = (manifest(), "member --config member-0/member.toml");
+    let (code, printed) = larkspur(network.dir.path(), start).await;
+    let failure = printed.last().unwrap().to_string();
+    assert!(code == 1 && failure.contains("cannot listen"), "{failure}");
+    let is_true = manifest() == before || !failure.contains("nothing has been changed");
+    assert!(is_true, "it says that nothing has been changed");
 }

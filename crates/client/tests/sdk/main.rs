@@ -4,6 +4,7 @@ mod early;
 mod epochs;
 mod excerpts;
 mod feed;
+mod known_issues;
 mod ledger;
 mod link;
 mod member;

@@ -253,3 +253,12 @@ async fn a_runner_of_the_settled_log_goes_on_beside_members_that_have_lost() {
     });
     tokio::join!(run(&stage, Finality::Settled, &state, 3), settle_more).0.unwrap();
 }
+
+#[tokio::test]
+#[should_panic(expected = "it stays on the side that has lost")]
+async fn known_issue_a_runner_without_digests_misses_a_fork_if_no_source_serves_its_side() {
+    let (stage, state) = after_a_fork(0, 1).await;
+    state.lose_digests();
+    let stopped = timeout(Duration::from_secs(15), run(&stage, Finality::Certified, &state, 5));
+    assert!(stopped.await.expect("it stays on the side that has lost").is_err());
+}

@@ -5,6 +5,7 @@ mod archive;
 mod archive_recovery;
 mod committee;
 mod epochs;
+mod known_issues;
 mod ledger;
 mod member;
 mod merchants;

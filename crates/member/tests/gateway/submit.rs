@@ -299,3 +299,23 @@ async fn stopping_answers_everyone_who_waits() {
     assert_eq!(stream.outcomes().await, [Ok(at(0, 0)), Err(Code::ShuttingDown)]);
     soon(stopped).await.unwrap();
 }
+
+/// A leader moves log time to the close of a round, which a fast ledger dates ahead of every member's clock.
+#[tokio::test]
+#[should_panic(expected = "a live transaction is called expired")]
+async fn known_issue_a_member_says_expired_early_while_log_time_is_a_little_ahead() {
+    let mut rig = Rig::new();
+    let now_ms = || std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+    // An answer that comes after the expiry shows nothing, and is asked for again.
+    until(async || {
+        let (mut stream, expiry_ms) = (rig.stream().await, now_ms() + 1_500);
+        rig.log_time_ms = expiry_ms;
+        rig.certify(&[]);
+        stream.send(&[rig.fixture.transaction(0, expiry_ms)]).await;
+        let is_called_expired = stream.outcomes().await == [Err(Code::Expired)];
+        let is_live = now_ms() < expiry_ms;
+        assert!(!(is_live && is_called_expired), "a live transaction is called expired");
+        is_live
+    })
+    .await;
+}

@@ -69,7 +69,7 @@ impl World<'_> {
                 Fault::LostSafetyState | Fault::LostSafetyStateWithinF => {
                     self.lose_safety_state(host)
                 }
-                Fault::Rollback => {
+                Fault::Rollback | Fault::OldDisk => {
                     self.hosts[host].snapshot = Some(self.hosts[host].take_snapshot());
                 }
                 Fault::DiskFromBeforeThePlan => {
@@ -108,7 +108,8 @@ impl World<'_> {
             match fault {
                 Fault::Retire => self.crash(host, LastWrite::Kept),
                 Fault::LedgerCutOff => self.show_last_posted(host),
-                Fault::Rollback if self.may_be_faulty(host) => {
+                Fault::Rollback if !self.may_be_faulty(host) => {}
+                Fault::Rollback | Fault::OldDisk => {
                     if let Some(snapshot) = self.hosts[host].snapshot.take() {
                         self.replace_disk(host, snapshot.disk.clone(), Amnesia::RolledBack);
                         self.hosts[host].forget_since(&snapshot, |now, then| *now = then);

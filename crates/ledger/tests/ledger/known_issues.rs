@@ -1,0 +1,169 @@
+//! Open bugs of pruning, repair and restoring. `docs/known-issues.md` describes each.
+
+use std::{fs, time::Duration};
+
+use larkspur_api::Code;
+use larkspur_archive::{Access, Archive, Archives, Chunk, EncodedChunk, Head, Location};
+use larkspur_ledger::{DiskError, Service, ServiceError};
+use larkspur_proof::{codec::Codec, fixtures::Log, *};
+use larkspur_store::fixtures::FailingReads;
+use tokio::time::{sleep, timeout};
+
+use crate::{
+    repair::{LOG_FILE, flip_in},
+    support::{Proven::*, *},
+};
+
+const HOUR_MS: u64 = 3_600_000;
+
+/// A ledger that has settled a log of an hour ago, and an archive that has all of that log.
+struct Archived {
+    ledger: TestLedger,
+    archive: Archive,
+    log: Log,
+    /// The transaction at 0:0.
+    first: Transaction,
+}
+
+impl Archived {
+    /// Each batch has `per_batch` transactions of 64 KiB.
+    async fn new(chunks: u64, per_batch: u64) -> Self {
+        let ledger = TestLedger::new();
+        let store = Location::Directory(ledger.file("archive")).open(Access::Write, |_| None);
+        let archive = Archive::new(store.unwrap(), ledger.fixture.committee.clone());
+        let (mut log, began_ms) = (ledger.fixture.log(), now_ms() - HOUR_MS);
+        let batches = Vec::from_iter((began_ms..began_ms + chunks * Chunk::LEN).map(|expiry_ms| {
+            let draft = || TransactionDraft { expiry_ms, ..ledger.draft(&[7; 64 << 10]) };
+            let signed = (0..per_batch).map(|_| draft().sign(&ledger.fixture.sender));
+            log.append(expiry_ms, signed.collect())
+        }));
+        for (number, chunk) in (0..).zip(batches.chunks(Chunk::LEN as usize)) {
+            let encoded = chunk.iter().map(|it| it.to_bytes().into()).collect();
+            archive.write_chunk(&EncodedChunk::new(Chunk(number), encoded).unwrap()).await.unwrap();
+        }
+        let certified = batches.last().unwrap().certified.clone();
+        archive.write_head(&Head { certified, round: Round(0) }).await.unwrap();
+        for batch in &batches {
+            ledger.post(&[batch]).await.unwrap();
+        }
+        ledger.close().await;
+        Self { ledger, archive, log, first: batches[0].entries.transactions()[0].clone() }
+    }
+
+    /// The same once the ledger has pruned its first file, of 32 MiB.
+    async fn pruned() -> Self {
+        let mut it = Self::new(2, 10).await;
+        let opener = it.log.absorb(now_ms(), &it.ledger.inbox(Round(1)).await, Vec::new());
+        it.ledger.post(&[&opener]).await.unwrap();
+        it.ledger.close().await;
+        it.restart_with_the_archive();
+        let is_pruned = async || it.ledger.copies(LOG_FILE).iter().all(|file| !file.exists());
+        eventually("it prunes", is_pruned).await;
+        it
+    }
+
+    fn restart_with_the_archive(&mut self) {
+        self.ledger.archives = Archives::from_iter([self.archive.clone()]);
+        self.ledger.restart();
+    }
+
+    async fn restore(&self) -> Result<Height, ServiceError> {
+        Ok(Service::restore(self.ledger.config(), &self.archive, u32::MAX.into()).await?.0)
+    }
+
+    fn empty_both_directories(&mut self) {
+        self.ledger.stop();
+        for dir in DIRS.map(|dir| self.ledger.file(dir)) {
+            fs::remove_dir_all(&dir).and_then(|()| fs::create_dir(&dir)).unwrap();
+        }
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "a new transaction is called pruned")]
+async fn known_issue_after_the_lifetime_is_raised_a_ledger_that_prunes_calls_new_ids_pruned() {
+    let Archived { ledger, mut log, .. } = Archived::pruned().await;
+    let [unsent] = ledger.transactions();
+    assert_eq!(ledger.inclusion(&unsent).await, Err(Code::NotFound));
+
+    let lifetime_ms = 2 * HOUR_MS as u32;
+    let next = ledger.fixture.successor(0..4, |it| it.parameters.max_lifetime_ms = lifetime_ms);
+    ledger.post(&[&log.close(log.last.log_time_ms + 1, &next)]).await.unwrap();
+    ledger.close().await;
+    let answer = ledger.inclusion(&unsent).await;
+    assert_ne!(answer, Err(Code::Pruned), "a new transaction is called pruned");
+    assert_eq!(answer, Err(Code::NotFound));
+}
+
+#[tokio::test]
+#[should_panic(expected = "nobody can tell what became of it")]
+async fn known_issue_after_the_ledgers_retention_a_transaction_has_no_fate() {
+    let Archived { ledger, first, .. } = Archived::pruned().await;
+    assert_eq!(ledger.inclusion_at(at(0, 0)).await, Ok((*first.id(), Settled(at(0, 0)))));
+    let answer = ledger.inclusion(&first).await;
+    assert_ne!(answer, Err(Code::Pruned), "nobody can tell what became of it");
+    assert_eq!(answer, Ok(Settled(at(0, 0))));
+}
+
+#[tokio::test]
+#[should_panic(expected = "the archive has the batch, and the ledger does not serve it")]
+async fn known_issue_the_ledger_does_not_repair_a_batch_from_its_archive() {
+    let mut it = Archived::new(1, 1).await;
+    it.ledger.stop();
+    flip_in(&it.ledger, it.first.bytes());
+    it.restart_with_the_archive();
+    let repaired = timeout(Duration::from_secs(10), async {
+        while it.ledger.inclusion_at(at(0, 0)).await == Err(Code::Internal) {
+            sleep(Duration::from_millis(100)).await;
+        }
+    });
+    repaired.await.expect("the archive has the batch, and the ledger does not serve it");
+    assert_eq!(it.ledger.inclusion(&it.first).await, Ok(Settled(at(0, 0))));
+}
+
+#[tokio::test]
+#[should_panic(expected = "is intact in neither")]
+async fn known_issue_a_restore_refuses_a_backup_that_was_copied_while_the_ledger_ran() {
+    let mut it = Archived::new(1, 1).await;
+    let copied_first = fs::read(it.ledger.file("data/headers")).unwrap();
+    for _ in 0..2 {
+        let later = it.log.append(it.log.last.log_time_ms + 1, Vec::new());
+        it.ledger.post(&[&later]).await.unwrap();
+    }
+    it.ledger.stop();
+    it.ledger.copies("headers").iter().for_each(|file| fs::write(file, &copied_first).unwrap());
+    let restored = it.restore().await.map_err(|error| error.to_string());
+    assert!(restored.unwrap() >= Chunk(0).last());
+}
+
+/// It was killed after it had made `headers`, and before it had written that file's label.
+#[tokio::test]
+#[should_panic(expected = "it calls its own directories foreign")]
+async fn known_issue_a_restore_that_is_killed_at_once_cannot_be_run_again() {
+    let mut it = Archived::new(1, 1).await;
+    it.empty_both_directories();
+    it.restore().await.unwrap();
+    let mark = fs::read(it.ledger.file("data/catching-up")).unwrap();
+    it.empty_both_directories();
+    it.ledger.copies("catching-up").iter().for_each(|file| fs::write(file, &mark).unwrap());
+    it.ledger.copies("batches").iter().for_each(|dir| fs::create_dir(dir).unwrap());
+    fs::write(it.ledger.file("data/headers"), "").unwrap();
+
+    let again = it.restore().await;
+    let is_called_foreign = matches!(again, Err(ServiceError::Disk(DiskError::NotSetUp(_))));
+    assert!(!is_called_foreign, "it calls its own directories foreign");
+    assert_eq!(again.unwrap(), Chunk(0).last());
+}
+
+#[tokio::test]
+#[should_panic(expected = "it does not start, though its other directory is whole")]
+async fn known_issue_a_file_that_cannot_be_read_stops_every_start() {
+    let Archived { mut ledger, first, .. } = Archived::new(1, 1).await;
+    ledger.restart();
+    ledger.stop();
+    let reads = FailingReads::of(ledger.file("data").join(LOG_FILE), 0..u64::MAX);
+    let started = ledger.start();
+    assert!(reads.has_struck());
+    started.expect("it does not start, though its other directory is whole");
+    assert_eq!(ledger.inclusion(&first).await, Ok(Settled(at(0, 0))));
+}
