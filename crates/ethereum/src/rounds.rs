@@ -1,6 +1,11 @@
 //! Reading rounds and forced slots (U2).
 
-use alloy::{primitives::U256, providers::Provider, rpc::types::Filter, sol_types::SolEvent};
+use alloy::{
+    primitives::U256,
+    providers::Provider,
+    rpc::types::Filter,
+    sol_types::{SolCall, SolEvent},
+};
 use futures::{FutureExt, TryFutureExt, future::BoxFuture};
 use larkspur_api::Refusal;
 use larkspur_archive::{Archive, Fault, Object};
@@ -15,21 +20,39 @@ use crate::{Error, Ethereum, contract::Settlement, node::Block};
 const REMEMBERED_DIGESTS: usize = 1_024;
 
 impl Ethereum {
+    /// `None` if the block is from before the deployment. An empty answer does not show that, as a
+    /// provider may give one for a block that its backend lacks. The contract's own record does.
+    async fn call_if_deployed<C: SolCall>(
+        &self,
+        at: Block,
+        call: C,
+    ) -> Result<Option<C::Return>, Error> {
+        match self.call(at, call).await {
+            Err(Error::NoContract) => {}
+            answer => return answer.map(Some),
+        }
+        match self.call(self.latest().await?, Settlement::closedInBlockCall { round: 0 }).await {
+            Ok(deployed_in) if U256::from(at.number) < deployed_in => Ok(None),
+            Ok(_) | Err(Error::NoContract) => Err(false_answer("its answer to a call is empty")),
+            Err(error) => Err(error),
+        }
+    }
+
     pub(crate) async fn newest_at(&self, at: Block) -> Result<Option<RoundHeader>, Error> {
-        let header = unless_undeployed(self.call(at, Settlement::newestRoundCall).await)?;
+        let header = self.call_if_deployed(at, Settlement::newestRoundCall).await?;
         let header = header.filter(|bytes| !bytes.is_empty());
         header.map(|bytes| RoundHeader::from_bytes(bytes.0).map_err(false_answer)).transpose()
     }
 
     pub(crate) async fn digest_at(&self, at: Block, round: Round) -> Result<Option<Digest>, Error> {
-        let digest = self.call(at, Settlement::roundDigestCall { round: round.0 }).await;
-        Ok(unless_undeployed(digest)?.filter(|it| !it.is_zero()).map(|it| Digest(it.0)))
+        let digest = self.call_if_deployed(at, Settlement::roundDigestCall { round: round.0 });
+        Ok(digest.await?.filter(|it| !it.is_zero()).map(|it| Digest(it.0)))
     }
 
     /// The contract keeps slots by the id's hash alone, so `id` must be that of a real transaction.
     pub(crate) async fn slot_at(&self, at: Block, id: &TxId) -> Result<Option<Position>, Error> {
-        let slot = self.call(at, Settlement::slotOfCall { hash: id.hash().0.into() }).await;
-        let slot = unless_undeployed(slot)?.filter(|slot| slot.round > 0);
+        let slot = self.call_if_deployed(at, Settlement::slotOfCall { hash: id.hash().0.into() });
+        let slot = slot.await?.filter(|slot| slot.round > 0);
         Ok(slot.map(|slot| Position { round: Round(slot.round), offset: slot.offset }))
     }
 
@@ -161,14 +184,6 @@ impl EthereumNode for Ethereum {
 
     fn force(&self, transaction: Transaction) -> BoxFuture<'_, Result<Position, Refusal>> {
         async move { Ok(self.force_until_final(&transaction).await?) }.boxed()
-    }
-}
-
-/// A finalized block from before the deployment has no round and no slot.
-fn unless_undeployed<T>(answer: Result<T, Error>) -> Result<Option<T>, Error> {
-    match answer {
-        Err(Error::NoContract) => Ok(None),
-        answer => answer.map(Some),
     }
 }
 

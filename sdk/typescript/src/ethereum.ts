@@ -21,6 +21,8 @@ const [ROUND_DIGEST, NEWEST_ROUND, SLOT_OF, FORCE] = [
 ];
 const WORD_BYTES = 32;
 const ROUND_HEADER_BYTES = 216;
+/** An offset, a length and the padded header. */
+const NEWEST_ROUND_WORDS = 9;
 
 const word = (value: bigint | number) => value.toString(16).padStart(2 * WORD_BYTES, "0");
 
@@ -55,13 +57,13 @@ export class EthereumNode {
 
   /** Throws `catching_up` if the round is not final at this node, which blames nobody. */
   async digest(round: bigint, signal: AbortSignal): Promise<Hex> {
-    const digest = await this.#call(ROUND_DIGEST + word(round), "finalized", signal);
+    const digest = await this.#call(ROUND_DIGEST + word(round), "finalized", [1], signal);
     if (digest.some(Boolean)) return bytesToHex(digest);
     throw new Refusal("catching_up", `Round ${round} is not final at the Ethereum node.`, 1_000);
   }
 
   async newest(signal: AbortSignal, block: unknown = "finalized"): Promise<FinalRound | undefined> {
-    const answer = await this.#call(NEWEST_ROUND, block, signal);
+    const answer = await this.#call(NEWEST_ROUND, block, [2, NEWEST_ROUND_WORDS], signal);
     const header = answer.subarray(2 * WORD_BYTES, 2 * WORD_BYTES + ROUND_HEADER_BYTES);
     if (header.length === 0) return undefined;
     return decode(concatBytes(header, new Uint8Array(64)), readFinalRound);
@@ -75,12 +77,20 @@ export class EthereumNode {
       signal,
     )) as Json;
     const block = { blockHash: hash };
-    const slot = await this.#call(SLOT_OF + id.slice(-2 * WORD_BYTES), block, signal);
+    const slot = await this.#call(SLOT_OF + id.slice(-2 * WORD_BYTES), block, [2], signal);
     return !slot.some(Boolean) && ((await this.newest(signal, block))?.round ?? 0n) >= round;
   }
 
-  /** The answer is empty at a block from before the deployment. */
-  async #call(data: Hex, block: unknown, signal: AbortSignal): Promise<Uint8Array> {
+  /**
+   * The contract's answer, which has one of these numbers of `words`. Any other is the node's own,
+   * and shows nothing: it may lack the block, or the contract.
+   */
+  async #call(
+    data: Hex,
+    block: unknown,
+    words: number[],
+    signal: AbortSignal,
+  ): Promise<Uint8Array> {
     const { address, chainId } = this.contract;
     const [found, answer] = await Promise.all([
       this.#ask("eth_chainId", [], signal),
@@ -90,7 +100,10 @@ export class EthereumNode {
       const why = `The Ethereum node is on chain ${Number(found)}, not on chain ${chainId}.`;
       throw new Refusal("wrong_network", why);
     }
-    return hexToBytes(String(answer).slice(2));
+    const bytes = hexToBytes(String(answer).slice(2));
+    if (words.includes(bytes.length / WORD_BYTES)) return bytes;
+    const why = "The Ethereum node has no whole answer from the contract.";
+    throw new Refusal("catching_up", why, 1_000);
   }
 
   async #ask(method: string, params: unknown[], signal: AbortSignal): Promise<unknown> {

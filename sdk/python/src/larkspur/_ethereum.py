@@ -16,6 +16,8 @@ from ._ledger import NO_SIGNATURE, FinalRound
 _ROUND_DIGEST, _NEWEST_ROUND, _SLOT_OF = map(bytes.fromhex, ("d123ce4a", "b17a495f", "a73dd29d"))
 _WORD_BYTES = 32
 _ROUND_HEADER_BYTES = 216
+# An offset, a length and the padded header.
+_NEWEST_ROUND_BYTES = 9 * _WORD_BYTES
 _MAX_ANSWER_BYTES = 1 << 20
 
 
@@ -29,13 +31,15 @@ class EthereumNode:
 
     async def digest(self, round_: int) -> bytes:
         """Raises `catching_up` if the round is not final at this node, which blames nobody."""
-        digest = await self._call(_ROUND_DIGEST + round_.to_bytes(_WORD_BYTES), "finalized")
+        call = _ROUND_DIGEST + round_.to_bytes(_WORD_BYTES)
+        digest = await self._call(call, "finalized", _WORD_BYTES)
         if not any(digest):
             raise Refusal("catching_up", f"round {round_} is not final at the Ethereum node")
         return digest
 
     async def newest(self, block: object = "finalized") -> FinalRound | None:
-        header = (await self._call(_NEWEST_ROUND, block))[2 * _WORD_BYTES :][:_ROUND_HEADER_BYTES]
+        answer = await self._call(_NEWEST_ROUND, block, 2 * _WORD_BYTES, _NEWEST_ROUND_BYTES)
+        header = answer[2 * _WORD_BYTES :][:_ROUND_HEADER_BYTES]
         return decode(header + NO_SIGNATURE, FinalRound.read) if header else None
 
     async def shows_unforced(self, id: bytes, round_: int) -> bool:
@@ -43,13 +47,16 @@ class EthereumNode:
         finalized = await self._ask("eth_getBlockByNumber", "finalized", False)
         block = {"blockHash": finalized["hash"]}
         slot, newest = (
-            await self._call(_SLOT_OF + id[-_WORD_BYTES:], block),
+            await self._call(_SLOT_OF + id[-_WORD_BYTES:], block, 2 * _WORD_BYTES),
             await self.newest(block),
         )
         return not any(slot) and newest is not None and newest.round >= round_
 
-    async def _call(self, data: bytes, block: object) -> bytes:
-        """The answer is empty at a block from before the deployment."""
+    async def _call(self, data: bytes, block: object, *lengths: int) -> bytes:
+        """The contract's answer, which has one of these lengths.
+
+        Any other is the node's own, and shows nothing: it may lack the block, or the contract.
+        """
         expected = self._contract.chain_id
         if (found := await self._ask("eth_chainId")) != hex(expected):
             raise Refusal(
@@ -57,9 +64,12 @@ class EthereumNode:
             )
         call = {"to": self._contract.address, "data": f"0x{data.hex()}"}
         try:
-            return bytes.fromhex(str(await self._ask("eth_call", call, block))[2:])
+            answer = bytes.fromhex(str(await self._ask("eth_call", call, block))[2:])
         except ValueError:
             raise Refusal("unreachable", "the Ethereum node's answer is not hex") from None
+        if len(answer) not in lengths:
+            raise Refusal("catching_up", "the Ethereum node has no whole answer from the contract")
+        return answer
 
     async def _ask(self, method: str, *params: object) -> Any:
         body = json.dumps({"jsonrpc": "2.0", "id": 1, "method": method, "params": params})

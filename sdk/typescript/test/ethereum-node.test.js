@@ -1,0 +1,39 @@
+// What the SDK makes of an Ethereum node's answers.
+
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { json } from "node:stream/consumers";
+import { test } from "node:test";
+
+import { Committee, Ledger, Sender } from "@larkspur/sdk";
+
+import { answers, refuses, serve } from "./fakes.js";
+
+const vectors = JSON.parse(
+  readFileSync(new URL("../../../docs/spec/ethereum-vectors.json", import.meta.url), "utf8"),
+);
+const committee = Committee.parse(JSON.stringify(vectors.committee));
+const word = (value) => value.toString(16).padStart(64, "0");
+const header = vectors.final_rounds[0].hex.slice(0, 2 * 216);
+const newestRound = `0x${word(32)}${word(216)}${header.padEnd(448, "0")}`;
+
+/** A ledger-only transaction's fate, if the node gives these answers for its slot in turn. */
+async function fateBy(t, ...slots) {
+  const node = async (response) => {
+    const { method, params } = await json(response.req);
+    const others = { eth_chainId: "0x7a69", eth_getBlockByNumber: { hash: "0x01" } };
+    const call = () => (params[0].data.startsWith("0xa73dd29d") ? slots.shift() : newestRound);
+    answers({ result: others[method] ?? call() })(response);
+  };
+  const { urls } = await serve(t, refuses("not_found"), node);
+  const exit = new Sender().sign(committee, "exit", { ledgerOnly: true, expiryMs: 1n });
+  return (await new Ledger(committee, urls[0], { ethereumUrl: urls[1] }).fate(exit)).status;
+}
+
+for (const short of ["0x", "", "0x00", `0x${word(0)}`]) {
+  test(`an answer of ${short.length} characters says nothing of a slot`, async (t) => {
+    const wholes = [`0x${word(1)}${word(0)}`, `0x${word(0)}${word(0)}`];
+    const fates = await Promise.all(wholes.map((whole) => fateBy(t, short, whole)));
+    assert.deepEqual(fates, ["unknown", "dead"]);
+  });
+}
