@@ -58,6 +58,12 @@ pub trait BaseLedger: Send + Sync {
     /// Asks the ledger for its newest round, in one attempt.
     fn newest_round(&self) -> BoxFuture<'_, Result<Option<FinalRound>, Refusal>>;
 
+    /// Whether whoever answers for the ledger shows its present state. Only one that is asked through
+    /// a node of its own can be behind it.
+    fn is_current(&self) -> BoxFuture<'_, Result<bool, Refusal>> {
+        Box::pin(async { Ok(true) })
+    }
+
     /// Keeps a verified round, and blocks until that is synced. If it fails, the member must not
     /// vote for a block that absorbs the round (G22a).
     fn keep(&self, round: FinalRound) -> Result<(), StoreError>;

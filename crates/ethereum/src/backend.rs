@@ -1,6 +1,12 @@
 //! Ethereum behind the traits that members and followers use.
 
-use std::{convert::Infallible, future, path::Path, sync::Arc};
+use std::{
+    convert::Infallible,
+    future,
+    path::Path,
+    sync::Arc,
+    time::{Duration, UNIX_EPOCH},
+};
 
 use futures::{
     FutureExt, StreamExt, TryFutureExt, TryStreamExt,
@@ -23,6 +29,11 @@ use crate::{
     Ethereum, monitor,
     poster::{self, Figures},
 };
+
+/// A node whose latest block is older is behind. This is five of Ethereum's slots.
+const MAX_BLOCK_AGE: Duration = Duration::from_secs(60);
+/// The limit is one round if that is less, as on a local chain, but no less than this.
+const LOCAL_BLOCK_AGE: Duration = Duration::from_secs(10);
 
 /// A node keeps no file of its own: unlike the stand-in, Ethereum cannot lose what it has made final.
 impl Backend for Ethereum {
@@ -62,6 +73,15 @@ impl BaseLedger for Ledger {
 
     fn newest_round(&self) -> BoxFuture<'_, Result<Option<FinalRound>, Refusal>> {
         self.node.newest().map_ok(|newest| newest.map(RoundHeader::unsigned)).boxed()
+    }
+
+    /// A node that is syncing, or has lost its consensus client, answers from its last block.
+    fn is_current(&self) -> BoxFuture<'_, Result<bool, Refusal>> {
+        Box::pin(async move {
+            let made = Duration::from_secs(self.node.latest().await?.unix_seconds);
+            let age = UNIX_EPOCH.elapsed().unwrap_or_default().saturating_sub(made);
+            Ok(age <= self.node.round_length().clamp(LOCAL_BLOCK_AGE, MAX_BLOCK_AGE))
+        })
     }
 
     fn keep(&self, round: FinalRound) -> Result<(), StoreError> {

@@ -16,7 +16,9 @@ use larkspur_api::{
 };
 use larkspur_logserver::{
     Host,
-    ledger::{Feed, HeaderPaths, Inclusion, Item, Key, SettledLog, Start, Status, grpc, http},
+    ledger::{
+        Feed, HeaderPaths, Inclusion, Item, Key, SettledLog, Start, Status, grpc, http, not_settled,
+    },
 };
 use larkspur_proof::{Height, Inbox, Round};
 use tonic::{Request, Response, Result};
@@ -101,7 +103,8 @@ impl SettledLog for Settled {
         _: &Connection,
         heights: Vec<Height>,
     ) -> Result<HeaderPaths, Refusal> {
-        self.find_or_deny(|| self.paths(&heights)).await
+        let paths = self.find_or_deny(|| self.paths(&heights)).await;
+        paths.map_err(|it| if it.code == Code::NotFound { not_settled(heights[0]) } else { it })
     }
 
     fn round_feed<T: Send + 'static>(

@@ -5,7 +5,7 @@ use std::{convert::Infallible, future::ready};
 use larkspur_api::{Code, Refusal, uptime::Uptime};
 use larkspur_client::IN_SYNC_WITHIN;
 use larkspur_logserver::Host;
-use larkspur_proof::RoundHeader;
+use larkspur_proof::{Round, RoundHeader};
 use tokio::time::{sleep, timeout};
 
 use super::{Newest, Settled};
@@ -18,23 +18,46 @@ pub(super) struct Freshness {
     reaches_ledger: bool,
 }
 
+/// Evidence that the follower was level with the ledger. Only this can make the answer `not_found`.
+struct Level(());
+
+impl Level {
+    fn deny(self) -> Refusal {
+        Code::NotFound.into()
+    }
+}
+
 impl Freshness {
-    fn is_level(&self) -> bool {
-        self.level_at.is_some_and(|at| Uptime::now().since(at) <= IN_SYNC_WITHIN)
+    fn level(&self) -> Option<Level> {
+        let is_recent = |at| Uptime::now().since(at) <= IN_SYNC_WITHIN;
+        self.level_at.is_some_and(is_recent).then_some(Level(()))
     }
 }
 
 impl Settled {
     pub(super) async fn compare_with_ledger(&self) -> Infallible {
-        let mut shown = self.newest.subscribe();
+        let (mut shown, mut was_current) = (self.newest.subscribe(), true);
         loop {
-            let (asked, answer) = (Uptime::now(), self.shared.ledger.newest_round().await);
+            let (asked, ledger) = (Uptime::now(), &self.shared.ledger);
+            // In this order, or a node that catches up in between would vouch for its old round.
+            let ask = async { Ok((ledger.is_current().await?, ledger.newest_round().await?)) };
+            let answer: Result<_, Refusal> = ask.await;
             self.freshness.send_modify(|it| it.reaches_ledger = answer.is_ok());
-            if let Ok(newest) = answer {
-                let number = newest.map(|round| round.header.round);
-                let has_it =
-                    |it: &Option<Newest>| it.as_ref().map(|it| it.round.header.round) >= number;
-                if timeout(IN_SYNC_WITHIN, shown.wait_for(has_it)).await.is_ok() {
+            if let Ok((is_current, theirs)) = answer {
+                if std::mem::replace(&mut was_current, is_current) && !is_current {
+                    tracing::warn!("the Ethereum node has no recent block, or this clock is fast");
+                }
+                // Members absorb only final rounds, and may hear of one before this follower does.
+                let absorbed = self.shared.log.head().round;
+                let has_all = |ours: &Option<Newest>| {
+                    let ours = ours.as_ref().map(|it| &it.round);
+                    let number = ours.map_or(Round(0), |it| it.header.round);
+                    number >= absorbed
+                        && theirs
+                            .as_ref()
+                            .is_none_or(|it| number > it.header.round || ours == Some(it))
+                };
+                if is_current && timeout(IN_SYNC_WITHIN, shown.wait_for(has_all)).await.is_ok() {
                     self.freshness.send_modify(|it| it.level_at = Some(asked));
                 }
             }
@@ -49,37 +72,46 @@ impl Settled {
         far_enough: impl Fn(&RoundHeader) -> bool,
     ) -> Result<bool, Refusal> {
         let newest = || self.newest_round().filter(|it| far_enough(&it.header));
-        match self.find_or_deny(|| ready(newest().ok_or(Code::NotFound.into()))).await {
-            Err(Refusal { code: Code::NotFound, .. }) => Ok(false),
-            found => found.map(|_| true),
-        }
+        Ok(self.find_or_rule_out(|| ready(Ok(newest()))).await?.is_ok())
     }
 
-    /// What `find` gives, except that `not_found` counts only if the follower was level before it looked.
-    /// If it was not, it waits a moment for that, and looks again.
-    pub(super) async fn find_or_deny<T, F: Future<Output = Result<T, Refusal>>>(
+    /// What `find` gives, or `not_found` if it is ruled out.
+    pub(super) async fn find_or_deny<T, F: Future<Output = Result<Option<T>, Refusal>>>(
         &self,
         find: impl Fn() -> F,
     ) -> Result<T, Refusal> {
-        let mut was_level = self.freshness.borrow().is_level();
+        self.find_or_rule_out(find).await?.map_err(Level::deny)
+    }
+
+    /// That `find` gives nothing counts only if the follower was level before it looked. If it was
+    /// not, it waits a moment for that, and looks again.
+    async fn find_or_rule_out<T, F: Future<Output = Result<Option<T>, Refusal>>>(
+        &self,
+        find: impl Fn() -> F,
+    ) -> Result<Result<T, Level>, Refusal> {
+        let mut level = self.freshness.borrow().level();
         loop {
-            let denial = match find().await {
-                Err(denial @ Refusal { code: Code::NotFound, .. }) => denial,
-                found => return found,
-            };
-            self.shared.check_serving()?;
-            if was_level {
-                return Err(denial);
+            if let Some(found) = find().await? {
+                return Ok(Ok(found));
             }
-            let mut freshness = self.freshness.subscribe();
-            was_level =
-                timeout(IN_SYNC_WITHIN, freshness.wait_for(Freshness::is_level)).await.is_ok();
-            if !was_level {
-                return Err(match self.freshness.borrow().reaches_ledger {
-                    true => Refusal::new(Code::CatchingUp, "This follower is behind the ledger."),
-                    false => Refusal::new(Code::Stalled, "This follower cannot reach the ledger."),
-                });
+            self.shared.check_serving()?;
+            match level {
+                Some(level) => return Ok(Err(level)),
+                None => level = Some(self.level_soon().await?),
             }
         }
+    }
+
+    async fn level_soon(&self) -> Result<Level, Refusal> {
+        let (mut freshness, mut level) = (self.freshness.subscribe(), None);
+        let is_level = |it: &Freshness| {
+            level = it.level();
+            level.is_some()
+        };
+        _ = timeout(IN_SYNC_WITHIN, freshness.wait_for(is_level)).await;
+        level.ok_or_else(|| match self.freshness.borrow().reaches_ledger {
+            true => Refusal::new(Code::CatchingUp, "This follower is behind the ledger."),
+            false => Refusal::new(Code::Stalled, "This follower cannot reach the ledger."),
+        })
     }
 }

@@ -46,11 +46,15 @@ impl Settled {
         number
     }
 
-    /// Goes on from the last stored round up to `newest`, or else from the start of the log.
+    /// Goes on from the last stored round up to `newest`, or else from the start of the log. It passes
+    /// over rounds that settle more than the log has, as after the loss of the log's end.
     async fn resume(&self, newest: Round) -> Result<Option<Progress>, Error> {
         let oldest = self.shared.until_repaired(Shared::oldest_segment).await?;
         for number in (oldest.0.max(1)..=newest.0).rev().map(Round) {
             let Some(kept) = self.rounds.kept(number).await else { continue };
+            if kept.header().settled_height > self.shared.tip.borrow().height {
+                continue;
+            }
             let (last, mut history) = (kept.header().clone(), kept.before);
             kept.digests.iter().for_each(|digest| history.push(digest));
             self.newest.send_replace(None);

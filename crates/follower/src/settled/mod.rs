@@ -22,7 +22,8 @@ use futures::future::{self, FutureExt};
 use larkspur_api::{Code, Refusal, server::Server};
 use larkspur_archive::{Access, Archive, Archives, Location};
 use larkspur_logserver::Host;
-use larkspur_proof::{FinalRound, RoundHeader};
+use larkspur_proof::{FinalRound, Height, RoundHeader};
+use parking_lot::Mutex;
 use tokio::{net::TcpListener, sync::watch};
 
 use self::{freshness::Freshness, rounds::Rounds};
@@ -35,9 +36,11 @@ struct Settled {
     archives: Archives,
     newest: watch::Sender<Option<Newest>>,
     freshness: watch::Sender<Freshness>,
+    /// The log's oldest height when it was last read, and the expiry from which no earlier batch has an id.
+    indexed_from_ms: Mutex<(Height, u64)>,
 }
 
-/// The last round that has been checked and stored.
+/// The last round that has been checked and stored. The log reaches the last batch that it settles.
 #[derive(Clone)]
 struct Newest {
     round: FinalRound,
@@ -57,8 +60,9 @@ pub async fn run(
     let own = Archive::new(directory.open(Access::Write, |_| None)?, config.committee.clone());
     let archives: Archives = config.archive.iter().chain(&config.read_archive).cloned().collect();
     let rounds = Rounds::new(own, archives.clone());
-    let (newest, freshness) = Default::default();
-    let settled = Arc::new(Settled { shared, rounds, archives, newest, freshness });
+    let (newest, freshness, indexed_from_ms) = Default::default();
+    let settled =
+        Arc::new(Settled { shared, rounds, archives, newest, freshness, indexed_from_ms });
     let serve = server.serve(listener, api::router(&settled), future::pending());
     tokio::select! {
         failed = settled.keep_rounds() => failed,

@@ -2,8 +2,7 @@
 
 use larkspur_api::{Code, Refusal, server::Connection};
 use larkspur_logserver::{
-    Host,
-    ledger::{HeaderPaths, Inclusion, Key, not_settled},
+    ledger::{HeaderPaths, Inclusion, Key},
     log::Log,
 };
 use larkspur_proof::{
@@ -14,11 +13,12 @@ use larkspur_proof::{
 use super::{Settled, unless_pruned};
 
 impl Settled {
-    /// The paths of those of the first `heights` that one round adds to the settled log.
-    pub(super) async fn paths(&self, heights: &[Height]) -> Result<HeaderPaths, Refusal> {
+    /// The paths of those of the first `heights` that one round adds to the settled log. `None`
+    /// if the first is not settled by its newest round.
+    pub(super) async fn paths(&self, heights: &[Height]) -> Result<Option<HeaderPaths>, Refusal> {
         let newest = self.newest_round().filter(|it| it.header.settled_height >= heights[0]);
         let Some(newest) = newest else {
-            return Err(not_settled(heights[0]));
+            return Ok(None);
         };
         let proving = self.rounds.settling(heights[0], newest.header.round).await?;
         let listed = heights.iter().take_while(|&&it| proving.round.digest_at(it).is_some());
@@ -26,21 +26,20 @@ impl Settled {
         if paths.is_empty() {
             return Err(Code::Pruned.into());
         }
-        Ok(HeaderPaths { round: proving.round.inbox.round.clone(), paths })
+        Ok(Some(HeaderPaths { round: proving.round.inbox.round.clone(), paths }))
     }
 
-    /// It says `not_found` only of what is not final by its newest round.
+    /// `None` only for what is not final by its newest round.
     pub(super) async fn inclusion(
         &self,
         connection: &Connection,
         key: Key,
-    ) -> Result<Inclusion, Refusal> {
-        let found = match (self.newest_round(), key) {
+    ) -> Result<Option<Inclusion>, Refusal> {
+        Ok(match (self.newest_round(), key) {
             (Some(newest), Key::Id(id)) => self.of_id(connection, id, &newest.header).await?,
             (Some(newest), Key::Position(at)) => self.at(connection, at, &newest.header).await?,
             (None, _) => None,
-        };
-        found.ok_or_else(|| Code::NotFound.into())
+        })
     }
 
     async fn of_id(
@@ -72,21 +71,34 @@ impl Settled {
                 return self.in_batch(batch, entry as u32).await.map(Some);
             }
         }
-        match self.forced_ahead(&id, newest).await? {
-            None if !is_indexed && self.may_have_forgotten(&id) => Err(Refusal::new(
-                Code::Pruned,
-                "The id may be in a batch from before this server's log.",
-            )),
-            found => Ok(found),
+        let forced = self.forced_ahead(&id, newest).await?;
+        if forced.is_none()
+            && !is_indexed
+            && id.expiry_ms() < self.indexed_from_ms(connection).await?
+        {
+            let why = "The id may be in a batch from before this server's log.";
+            return Err(Refusal::new(Code::Pruned, why));
         }
+        Ok(forced)
     }
 
-    /// Ask after looking the id up, as pruning may have come in between.
-    fn may_have_forgotten(&self, id: &TxId) -> bool {
-        let (shared, expiry_ms) = (&self.shared, id.expiry_ms());
-        let retained_ms = shared.log.newest().map_or(0, |it| shared.retained_from_ms(&it.header));
-        shared.log.oldest_height() > Height(1)
-            && expiry_ms < shared.unseen_ids_before_ms().max(retained_ms)
+    /// The index has every id of the log that expires at this time or later. It answers only for the
+    /// batches that are kept, as a rebuild leaves the others out (W12). Ask after looking an id up, as
+    /// pruning may come in between.
+    async fn indexed_from_ms(&self, connection: &Connection) -> Result<u64, Refusal> {
+        let oldest = || self.shared.reader.heights().map_or(Height(0), |kept| *kept.start());
+        loop {
+            let (height, (read_at, from_ms)) = (oldest(), *self.indexed_from_ms.lock());
+            if height <= read_at.max(Height(1)) {
+                return Ok(from_ms);
+            }
+            match self.shared.log.read(connection, move |log| log.batch(height)).await {
+                Err(_) if oldest() > height => {}
+                batch => {
+                    *self.indexed_from_ms.lock() = (height, self.shared.earlier_ids_end_ms(&batch?))
+                }
+            }
+        }
     }
 
     /// Looks in the rounds ahead of the head in which its expiry allowed this id to be forced (G8).
@@ -100,7 +112,8 @@ impl Settled {
         let from_ms = id.expiry_ms().saturating_sub(lifetime_ms.unwrap_or_default().into());
         let ahead = (newest.settled_head.round.next(), newest.round);
         let first = self.rounds.first_where(ahead, |round| round.closed_ms >= from_ms).await?;
-        for number in (first.0..=newest.round.0).map(Round) {
+        // The search passes over a round that is missing. The one before must show that none matters.
+        for number in (ahead.0.0.max(first.0.saturating_sub(1))..=newest.round.0).map(Round) {
             let header = self.rounds.header(number).await?;
             if header.forced > 0 {
                 let inbox = &self.rounds.get(number).await?.round.inbox;
@@ -146,7 +159,8 @@ impl Settled {
         let header = batch.header().clone();
         // Nobody is charged for it, and the round may have to wait for its turn.
         drop(batch);
-        let HeaderPaths { round, mut paths } = self.paths(&[header.height]).await?;
+        let HeaderPaths { round, mut paths } =
+            self.paths(&[header.height]).await?.ok_or(Code::CatchingUp)?;
         let proof =
             SettlementProof { round, header, header_path: paths.remove(0), id, entry, path };
         Ok(Inclusion::Settled(proof.into()))

@@ -1,5 +1,7 @@
 //! A follower in the ledger's place: its proofs, its feeds, and where it stops.
 
+use std::{fs, time::Duration};
+
 use futures::{StreamExt, TryStreamExt};
 use larkspur_api::v1;
 use larkspur_archive::{Chunk, Object, fixtures::Behaviour};
@@ -112,6 +114,85 @@ async fn with_an_empty_disk_it_denies_nothing_that_has_settled() {
         assert_eq!(client.ledger_inclusion(key).await.unwrap_err().code(), Some(Code::Stalled));
     }
     assert_eq!(client.settle(&[held]).await.unwrap_err().code(), Some(Code::Stalled));
+}
+
+#[tokio::test]
+async fn it_shows_no_stored_round_that_settles_more_than_its_log_has() {
+    let (mut stage, mut chain) = Stage::new().await;
+    let (client, _) = stage.serve_settled().await;
+    (stage.config.role, stage.config.begin) = (Role::Follower, Begin::First);
+    stage.settle(chain.add(0..2)).await;
+    stage.serve(0..4, &chain);
+    stage.start();
+    until_shown(&client, Height(1)).await;
+    stage.stop();
+    fs::remove_dir_all(stage.watcher_file("log")).unwrap();
+    stage.script(0..4, Default::default());
+    stage.start();
+
+    assert_ne!(client.ledger_inclusion(Key::Id(chain.confirmed(1).id)).await, Ok(None));
+    let shown = client.ledger_status().await.unwrap().final_round;
+    let height = stage.status().await["height"].as_u64().unwrap();
+    assert!(shown.is_none_or(|it| it.header.settled_height.0 <= height));
+    stage.serve(0..4, &chain);
+    until_shown(&client, Height(1)).await;
+    assert_proves(&client, &[chain.confirmed(1)]).await;
+}
+
+#[tokio::test]
+async fn a_rebuilt_index_denies_no_id_of_a_pruned_batch() {
+    let (mut stage, mut chain) = Stage::new().await;
+    let (client, _) = stage.serve_settled().await;
+    (stage.config.begin, stage.config.retention) = (Begin::First, Some(Duration::from_secs(200)));
+    stage.start();
+    // The first batch leaves the retention, and its transactions' expiry does not.
+    grow_large(chain.add(0..2), 35);
+    chain.batches.push(chain.log.append(250_000, Vec::new()));
+    settle_and_absorb(&stage, grow_large(&mut chain, 70)).await;
+    until_shown(&client, Height(70)).await;
+    until_pruned(&stage).await;
+
+    let files = fs::read_dir(stage.watcher_file("log")).unwrap().map(|it| it.unwrap().path());
+    let runs = Vec::from_iter(files.filter(|it| it.extension() == Some("ids".as_ref())));
+    assert!(!runs.is_empty());
+    for run in runs {
+        fs::write(&run, Vec::from_iter(fs::read(&run).unwrap().iter().map(|it| it ^ 1))).unwrap();
+    }
+    let answer = async |id| {
+        let level = async || {
+            let found = client.ledger_inclusion(Key::Id(id)).await.map_err(|it| it.code());
+            (!matches!(found, Err(Some(Code::CatchingUp | Code::Stalled)))).then_some(found)
+        };
+        eventually("the follower is level", level).await
+    };
+    assert_eq!(answer(chain.confirmed(1).id).await, Err(Some(Code::Pruned)));
+    assert_eq!(answer(*chain.fixture.transaction(9, 1 << 40).id()).await, Ok(None));
+}
+
+#[tokio::test]
+async fn it_does_not_deny_a_forced_transaction_whose_round_it_has_lost() {
+    let (mut stage, mut chain) = Stage::new().await;
+    let (client, _) = stage.serve_settled().await;
+    stage.config.begin = Begin::First;
+    stage.start();
+    let (transaction, inbox) = force(&stage, &mut chain).await;
+    let lost = inbox.round.header.round;
+    until_round(&client, |round| round.round > lost.next()).await;
+    // The log absorbs the round, and nobody posts that. So a start looks only at later rounds.
+    stage.config.role = Role::Follower;
+    stage.start();
+    chain.batches.push(chain.log.absorb(chain.log.last.log_time_ms + 1, &inbox, Vec::new()));
+    stage.serve(0..4, &chain);
+    stage.until_height(chain.log.last.height).await;
+    stage.stop();
+    fs::remove_file(stage.watcher_file(&format!("settled/{}", Object::Round(lost)))).unwrap();
+    stage.start();
+    let level = async || {
+        let found =
+            client.ledger_inclusion(Key::Id(*transaction.id())).await.map_err(|it| it.code());
+        (!matches!(found, Err(Some(Code::CatchingUp | Code::Stalled)))).then_some(found)
+    };
+    assert_ne!(eventually("the follower is level", level).await, Ok(None));
 }
 
 #[tokio::test]

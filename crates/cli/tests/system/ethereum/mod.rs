@@ -3,6 +3,7 @@
 mod archives;
 mod bare;
 mod commands;
+mod denials;
 mod epochs;
 mod faults;
 mod node;

@@ -39,6 +39,8 @@ struct Record {
     refused_transactions: usize,
     /// The contract's error with which the next estimate of gas fails.
     revert: Option<&'static str>,
+    /// The function for which `eth_call` gives an empty answer.
+    empty: Option<&'static str>,
     /// Each call holds it for reading while anvil has the call.
     passage: Arc<RwLock<()>>,
 }
@@ -82,6 +84,11 @@ impl Node {
 
     pub fn revert_next_estimate(&self, error: &'static str) {
         self.record.lock().unwrap().revert = Some(error);
+    }
+
+    /// As a provider does when the call reaches a backend that lacks the block.
+    pub fn answer_nothing_to(&self, function: &'static str) {
+        self.record.lock().unwrap().empty = Some(function);
     }
 
     pub fn has_reverted(&self) -> bool {
@@ -178,6 +185,12 @@ async fn answer(
     }
     if let Some(number) = finalized.filter(|_| first == "finalized") {
         call["params"][0] = number;
+    }
+    if let Some(function) = record.lock().unwrap().empty
+        && let Some(input) = call["params"][0]["input"].as_str()
+        && input.starts_with(&Selector::from_slice(&keccak256(function)[..4]).to_string())
+    {
+        return Ok(Json(json!({ "jsonrpc": "2.0", "id": call["id"], "result": "0x" })));
     }
     let passage = record.lock().unwrap().passage.clone();
     let _open = passage.read().await;

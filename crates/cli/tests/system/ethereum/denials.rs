@@ -1,0 +1,107 @@
+//! An Ethereum node that does not know must lead nobody to say no.
+
+use std::{
+    sync::Arc,
+    time::{Duration, UNIX_EPOCH},
+};
+
+use larkspur_client::{Client, Code, EthereumNode, Key, Options};
+use larkspur_ethereum::Ethereum;
+use larkspur_follower::{Config, Follower};
+use larkspur_proof::{Committee, Position, Round, TransactionDraft, Via};
+use tokio::net::TcpListener;
+
+use super::{
+    bare::Bare,
+    faults::{chain, final_round},
+    node::Node,
+    on_ethereum,
+};
+use crate::stage::{Stage, seats, until, within};
+
+const NOBODY: &str = "http://127.0.0.1:0";
+
+#[tokio::test]
+async fn an_empty_answer_shows_the_absence_of_no_slot_and_no_round() {
+    let (_seats, bare) = (seats(1).await, Bare::deploy().await);
+    let expiry_ms = (UNIX_EPOCH.elapsed().unwrap() + Duration::from_secs(200)).as_millis() as u64;
+    let (network, via) = (bare.first.committee.network(), Via::Ledger);
+    let draft = TransactionDraft { network, via, expiry_ms, salt: 0, payload: b"exit" };
+    let exit = draft.sign(&bare.first.sender);
+    let slot = within("a slot is final", bare.node.force(exit.clone())).await.unwrap();
+    within("its round is final", bare.node.close(slot.round)).await.unwrap();
+
+    let provider = Node::of(&bare.chain).await;
+    let node = Ethereum::new(&provider.url, bare.first.committee.clone()).unwrap();
+    assert_eq!(node.slot(*exit.id()).await.unwrap().position, Some(slot));
+    provider.answer_nothing_to("slotOf(bytes32)");
+    assert_eq!(node.slot(*exit.id()).await.map_err(|it| it.code), Err(Code::Unreachable));
+    provider.answer_nothing_to("newestRound()");
+    assert_eq!(node.newest().await.map_err(|it| it.code), Err(Code::Unreachable));
+    provider.answer_nothing_to("roundDigest(uint64)");
+    assert_eq!(node.digest(slot.round).await.map_err(|it| it.code), Err(Code::Unreachable));
+    assert_eq!(node.inbox(slot.round).await.map_err(|it| it.code), Err(Code::Unreachable));
+}
+
+/// Runs a follower on `node` during `story`, which gets a client of its settlement port.
+async fn with_follower(committee: &Arc<Committee>, node: &Node, story: impl AsyncFnOnce(Client)) {
+    let dir = tempfile::tempdir().unwrap();
+    let node = Arc::new(Ethereum::new(&node.url, committee.clone()).unwrap());
+    let mut config = Config::new(committee.clone(), dir.path().join("follower"));
+    config.ethereum = Some(node.clone());
+    let follower = Follower::open(config, &*node).unwrap();
+    let listen = async || TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (main, settlement) = (listen().await, listen().await);
+    let options = Options {
+        ledger_url: Some(format!("http://{}", settlement.local_addr().unwrap())),
+        member_urls: committee.ids().map(|id| (id, NOBODY.into())).collect(),
+        ethereum: Some(node),
+        ..Options::default()
+    };
+    let serving = follower.serve_ledger(settlement);
+    tokio::select! {
+        Err(error) = serving => panic!("{error}"),
+        Err(error) = follower.run(main) => panic!("{error}"),
+        () = story(Client::new(committee.clone(), options).unwrap()) => {}
+    }
+}
+
+/// Waits until the follower says this of a position that nothing has.
+async fn until_it_says(client: &Client, expected: Result<(), Code>) {
+    let unused = Key::Position(Position { round: Round(1 << 40), offset: 0 });
+    until(&format!("the follower says {expected:?}"), async || {
+        let said = client.ledger_inclusion(unused).await;
+        said.map(drop).map_err(|it| it.code()) == expected.map_err(Some)
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_follower_denies_nothing_while_its_log_has_a_round_that_its_node_lacks() {
+    let stage = Stage::start(on_ethereum(1)).await;
+    let node = Node::of(chain(&stage)).await;
+    with_follower(stage.cluster.committee(), &node, async |client| {
+        until("a round is final", async || final_round(&stage).await > Round(0)).await;
+        until_it_says(&client, Ok(())).await;
+        node.stop_finalizing(chain(&stage)).await;
+        until_it_says(&client, Err(Code::CatchingUp)).await;
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_follower_with_no_member_denies_nothing_while_its_node_gets_no_new_block() {
+    let (_seats, bare) = (seats(1).await, Bare::deploy().await);
+    let mut file = bare.first.committee.file().clone();
+    file.ledger.url = NOBODY.into();
+    file.members.iter_mut().for_each(|member| member.url = NOBODY.into());
+    let (committee, node) = (Arc::new(Committee::new(file).unwrap()), Node::of(&bare.chain).await);
+    with_follower(&committee, &node, async |client| {
+        until_it_says(&client, Ok(())).await;
+        bare.chain.call("evm_setIntervalMining", serde_json::json!([0])).await.unwrap();
+        until_it_says(&client, Err(Code::CatchingUp)).await;
+        bare.chain.call("evm_setIntervalMining", serde_json::json!([1])).await.unwrap();
+        until_it_says(&client, Ok(())).await;
+    })
+    .await;
+}
