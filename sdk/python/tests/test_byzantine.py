@@ -776,6 +776,16 @@ async def test_a_header_without_a_certificate_is_not_held_against_the_ledger(con
         await asyncio.wait_for(anext(client.follow_headers(NEWEST)), 1)
 
 
+async def test_a_feed_goes_on_after_waits_for_it_have_timed_out(connect):
+    client, batches = await connect(*[feeds(LOG, every_s=0.1)] * 4), []
+    async with aclosing(client.follow(1)) as feed, asyncio.timeout(60):
+        while len(batches) < len(LOG):
+            with suppress(TimeoutError):
+                async with asyncio.timeout(0.01):
+                    batches.append(await anext(feed))
+    assert batches == list(map(VERIFIER.batch, LOG.values()))
+
+
 @pytest.mark.usefixtures("asks_the_ledger_often")
 async def test_a_feed_does_not_wait_for_the_ledger(connect):
     async def hang(request, context):

@@ -26,7 +26,7 @@ const MAX_SENDERS = 100;
 
 export interface FollowOptions {
   /** The first height to give: to resume, your last plus one. By default, the newest. */
-  fromHeight?: bigint;
+  fromHeight?: bigint | number | string;
   // Saves the bandwidth of the batches' data; the saving was not measured. Off because most readers
   // want the transactions. Turn it on to follow only heights and log time (journal 043).
   /** Leaves `entries` empty, and the batches' data unsent. */
@@ -46,7 +46,7 @@ export interface FollowOptions {
    * check. By default 0 in Node, and 100 ms in a browser, where a check blocks the thread.
    */
   checkEveryMs?: number;
-  /** Told of each member that is given up on, and why. */
+  /** Told of each member that is given up on, and why. If it throws, the feed ends with that error. */
   onFailover?: (url: string, why: Refusal) => void;
   /** Ends the feed, without an error. */
   signal?: AbortSignal;
@@ -84,6 +84,7 @@ export class Feed {
       );
     }
     if (senders && headersOnly) throw new RangeError("give either senders or headersOnly");
+    this.#firstHeight = heightOf(options.fromHeight);
     this.#watch = new LedgerWatch(epochs, this.#settlement, node);
     this.verifier = epochs.verifier;
   }
@@ -91,7 +92,7 @@ export class Feed {
   async *events(): AsyncGenerator<FeedEvent, void> {
     const scope = new Scope(this.options.signal);
     try {
-      this.#firstHeight = this.options.fromHeight ?? (await this.newest.survey(scope.signal));
+      this.#firstHeight ??= await this.newest.survey(scope.signal);
       this.#watch.poll(this.members, scope.signal);
       yield* this.#fromAnyMember(scope.signal);
     } finally {
@@ -149,18 +150,24 @@ export class Feed {
     failover: Failover,
     signal: AbortSignal,
   ): AsyncGenerator<FeedEvent, Refusal | undefined> {
+    for await (const event of this.#read(source)) {
+      if (event instanceof Refusal) return event;
+      if (signal.aborted) break;
+      this.#watch.throwIfSettledElsewhere();
+      if (event.type === "batch") failover.keep(source);
+      yield event;
+    }
+    return undefined;
+  }
+
+  /** Ends with the member's failure, if any. None of the caller's code runs here, so its errors blame no member. */
+  async *#read(source: Source): AsyncGenerator<FeedEvent | Refusal, void> {
     this.verifier = this.epochs.verifierOf(source.url);
     try {
-      for await (const event of this.#verify(source.take(this.#nextHeight))) {
-        signal.throwIfAborted();
-        this.#watch.throwIfSettledElsewhere();
-        if (event.type === "batch") failover.keep(source);
-        yield event;
-      }
-      return undefined;
+      yield* this.#verify(source.take(this.#nextHeight));
     } catch (error) {
       if (error instanceof ForkError || error instanceof SettledElsewhere) throw error;
-      return asRefusal(error);
+      yield asRefusal(error);
     }
   }
 
@@ -241,9 +248,10 @@ export class Feed {
     const last = run.at(-1);
     if (!last) return;
     await this.verifier.certifiedHeader(last.certified.bytes);
-    this.#last = last;
-    for (const { certified, entries } of run) {
+    for (const batch of run) {
+      const { certified, entries } = batch;
       this.#settlement.addHeader(certified.header);
+      this.#last = batch;
       yield { type: "batch", header: certified.header, entries };
       yield* this.#settlement.proved();
     }
@@ -257,4 +265,14 @@ export class Feed {
     const { height } = batch.certified.header;
     return new Refusal("gap", `The feed gave height ${height} in place of ${this.#nextHeight}.`);
   }
+}
+
+/** A height that was saved as JSON comes back as a string or a number. */
+function heightOf(given: FollowOptions["fromHeight"]): bigint | undefined {
+  if (given === undefined || given === null) return undefined;
+  const isRounded = typeof given === "number" && !Number.isSafeInteger(given);
+  if (isRounded || !/^\d+$/.test(String(given)) || BigInt(given) >= 2n ** 64n) {
+    throw new RangeError("fromHeight must be a whole number from 0 to 2 ** 64 - 1");
+  }
+  return BigInt(given);
 }

@@ -88,6 +88,23 @@ for (const [fault, [behaviour, why]] of Object.entries(FAULTS)) {
   });
 }
 
+test("an error from onFailover ends the feed, and leaves no gap", async (t) => {
+  let calls = 0;
+  const onFailover = () => assert.notEqual(++calls, 1, "the logger is down");
+  const options = { onFailover, silenceMs: 500, signal: AbortSignal.timeout(60_000) };
+  await assert.rejects(follow(t, [sendsBatches(log[0]), honest], options), /the logger is down/);
+});
+
+test("fromHeight may be a number or a string, and is refused if it is no height", async (t) => {
+  const client = new Client(committee, { memberUrls: (await serve(t, honest)).urls });
+  for (const fromHeight of [-1n, 1.5, NaN, 2 ** 53, 2n ** 64n, "", "one", true]) {
+    assert.throws(() => client.follow({ fromHeight }), RangeError);
+  }
+  for (const fromHeight of [1, "1"]) {
+    assert.deepEqual((await follow(t, [honest], { fromHeight })).heights, [1, 2, 3, 4]);
+  }
+});
+
 test("silence is left, and old rounds do not break it", async (t) => {
   const chatters = (response) => {
     const timer = setInterval(sends(round), 50, response);

@@ -17,6 +17,7 @@ from ._failover import Failover
 from ._ledger import FinalRound
 from ._members import Members
 from ._newest import Newest
+from ._resumable import Resumable
 from ._rpc import Server, as_refusal
 from ._settlement import Settlement, settled_elsewhere
 from ._source import Source
@@ -55,7 +56,10 @@ class Feed(Generic[Item]):
         if self._last:
             self._settlement.add_header(self._last)
 
-    async def items(self) -> AsyncGenerator[Item, None]:
+    def items(self) -> AsyncGenerator[Item, None]:
+        return Resumable(self._items(), self._newest.spawn)
+
+    async def _items(self) -> AsyncGenerator[Item, None]:
         self._height = self._height or await self._newest.survey()
         failover = Failover(self._members, self._newest, self._open, self._take, self._check)
         with self._newest.running(self._watch_ledger()), closing(failover):

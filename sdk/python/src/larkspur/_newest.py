@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Callable, Coroutine, Iterator
 from contextlib import contextmanager, suppress
+from typing import TypeVar
 
 from ._errors import Refusal
 from ._members import Members
@@ -12,6 +13,8 @@ from .v1.member_pb2 import MemberStatus, StatusRequest
 _STATUS_TIMEOUT_S = 3.0
 # The longest that a feed's start waits for members that do not answer.
 _SURVEY_TIMEOUT_S = 1.0
+
+T = TypeVar("T")
 
 
 class Newest:
@@ -25,12 +28,12 @@ class Newest:
 
     def poll(self, server: Server, on_shown: Callable[[int], None]) -> None:
         """Asks one member in the background. `on_shown` gets the height that it proves."""
-        self._spawn(self._ask(server, on_shown))
+        self.spawn(self._ask(server, on_shown))
 
     @contextmanager
     def running(self, poller: Coroutine[None, None, None]) -> Iterator[None]:
         """Runs a feed's own poller meanwhile, or until the client is closed."""
-        task = self._spawn(poller)
+        task = self.spawn(poller)
         try:
             yield
         finally:
@@ -40,7 +43,8 @@ class Newest:
         for poller in self._pollers:
             poller.cancel()
 
-    def _spawn(self, poller: Coroutine[None, None, object]) -> asyncio.Task[object]:
+    def spawn(self, poller: Coroutine[None, None, T]) -> asyncio.Task[T]:
+        """Runs it until it ends, or the client is closed."""
         task = asyncio.create_task(poller)
         self._pollers.add(task)
         task.add_done_callback(self._pollers.discard)
