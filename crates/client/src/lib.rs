@@ -36,7 +36,7 @@ pub use larkspur_proof as proof;
 pub use ledger::{Forced, LedgerStatus};
 pub use members::MemberStatus;
 pub use network::Options;
-pub use paid::{ExpectedPayment, Paid};
+pub use paid::{ExpectedPayment, Paid, Placement};
 pub use source::Source;
 pub use submit::{Answer, Answers, Outcome, Route, Stream, Submission, Submitter};
 pub use token::Token;

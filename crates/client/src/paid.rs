@@ -1,5 +1,7 @@
 //! A merchant's check of the proof that a customer hands over.
 
+use std::fmt;
+
 use bytes::Bytes;
 use larkspur_proof::{Committees, Error, Position, PublicKey, Transaction, codec::Codec};
 
@@ -10,10 +12,39 @@ use crate::Inclusion;
 pub struct Paid {
     /// What was paid, and by whom.
     pub transaction: Transaction,
-    /// With a forced proof, it has this position or an earlier one.
-    pub position: Position,
+    /// Where the proof puts it.
+    pub position: Placement,
     /// The file that proves it: a pre-confirmation, a settlement proof or a forced proof.
     pub proof: Bytes,
+}
+
+/// What a proof shows of a transaction's position.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Placement {
+    /// It has this position.
+    Exact(Position),
+    /// It is at this forced slot, unless the committee has sequenced it earlier.
+    /// [`Client::wait_settled`](crate::Client::wait_settled) with its id gives the exact position.
+    UpperBound(Position),
+}
+
+impl Placement {
+    /// What `inclusion` shows of the transaction that it proves.
+    pub fn of(inclusion: &Inclusion, transaction: &Transaction) -> Self {
+        match inclusion.header().is_some() || transaction.is_ledger_only() {
+            true => Self::Exact(inclusion.position()),
+            false => Self::UpperBound(inclusion.position()),
+        }
+    }
+}
+
+impl fmt::Display for Placement {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Exact(position) => position.fmt(f),
+            Self::UpperBound(slot) => write!(f, "{slot} or earlier"),
+        }
+    }
 }
 
 /// The payment that a merchant has asked for.
@@ -40,19 +71,20 @@ impl ExpectedPayment<'_> {
             Some(b"LKFP") => Inclusion::SettledAhead(Codec::from_bytes(proof.clone())?),
             _ => Inclusion::Certified(Codec::from_bytes(proof.clone())?),
         };
-        let (position, id) = (inclusion.verify_with(committees)?, *inclusion.id());
-        let held = if let Inclusion::Certified(it) = inclusion { it.transaction } else { None };
+        inclusion.verify_with(committees)?;
+        let held =
+            if let Inclusion::Certified(it) = &inclusion { it.transaction.clone() } else { None };
         let transaction = match (held, transaction) {
             (Some(held), _) => held,
             (None, Some(bytes)) => Transaction::from_bytes(bytes.to_vec())?,
             (None, None) => return Err(Error::Malformed("the proof does not show what was paid")),
         };
         transaction.verify(committees.newest())?;
-        if *transaction.id() != id {
+        if transaction.id() != inclusion.id() {
             return Err(Error::Mismatch("the transaction"));
         }
         self.check(&transaction)?;
-        Ok(Paid { transaction, position, proof })
+        Ok(Paid { position: Placement::of(&inclusion, &transaction), transaction, proof })
     }
 
     pub(crate) fn check(&self, transaction: &Transaction) -> Result<(), Error> {

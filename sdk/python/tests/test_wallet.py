@@ -8,6 +8,7 @@ from contextlib import aclosing
 from dataclasses import replace
 
 import pytest
+from conftest import COMMITTEES, vector
 
 from larkspur import (
     Cancelled,
@@ -22,6 +23,7 @@ from larkspur import (
     SenderKey,
     SettlementProof,
     Unknown,
+    Verifier,
     Wallet,
 )
 
@@ -98,6 +100,25 @@ async def test_many_callers_at_once_pay_once(it):
     payments = await asyncio.gather(*calls)
     assert len({payment.transaction.id for payment in payments}) == 1
     await it.ends(Paid, payments[0])
+
+
+async def test_a_call_gives_the_proof_that_another_caller_has_saved_meanwhile(it, monkeypatch):
+    firsts = []
+
+    async def overtaken(transaction):
+        outcome = await it.client.submit(transaction)
+        firsts.append(await it.wallet.cancel("k"))
+        return outcome
+
+    monkeypatch.setattr(Faulty, "wait_fate", lambda *_: asyncio.Future(), raising=False)
+    assert [await it.faulty(overtaken, deadline_s=120).pay("k", it.payload)] == firsts
+
+
+def test_a_forced_proof_gives_only_a_bound_on_a_payment_that_members_may_sequence():
+    verifier, proof = Verifier(COMMITTEES["of_4"]), vector("forced_proofs", "the first slot")
+    slot, paid = verifier.batch(vector("batches", "forced entries and a void slot")).entries[0]
+    sale = verifier.payment(proof, sender=None, payload=paid.payload, transaction=paid.encoded)
+    assert sale.position != slot and str(sale.position) == f"{slot} or earlier"
 
 
 KILLED = """

@@ -29,7 +29,7 @@ export {
 } from "./proof/header.js";
 export type { Opening } from "./proof/opening.js";
 export { type ExpectedPayment, type Paid, verifyPayment } from "./proof/payment.js";
-export { Position } from "./proof/position.js";
+export { Position, UpperBound } from "./proof/position.js";
 export { type Preconfirmation, verifyPreconfirmation } from "./proof/preconfirmation.js";
 export {
   type AbsenceProof,

@@ -1,5 +1,6 @@
 // Paying exactly once. docs/spec/wallet.md has the files and the argument.
 
+import { equalBytes } from "@noble/curves/utils.js";
 import { utf8ToBytes } from "@noble/hashes/utils.js";
 
 import { fromHex, toHex } from "#primitives";
@@ -10,7 +11,7 @@ import { Ledger } from "./ledger.js";
 import { noAnswer } from "./members.js";
 import { ProofError } from "./proof/error.js";
 import { withJson } from "./proof/json.js";
-import { hasPayload, type Paid, verifyPayment } from "./proof/payment.js";
+import { hasPayload, type Paid, paidBy, verifyPayment } from "./proof/payment.js";
 import { type Transaction, verifyTransaction } from "./proof/transaction.js";
 import { isFinal, Refusal } from "./refusal.js";
 import { defaultLifetimeMs, type Sender } from "./sender.js";
@@ -157,10 +158,13 @@ export class Wallet {
         if (await this.#store.read(`${stem}.${attempt + 1}.lktx`)) continue;
         const proofName = `${stem}.${attempt}.proof`;
         const saved = await this.#savedProof(proofName, transaction);
-        const found = saved ?? (await this.#decide(transaction, order, call));
+        if (saved) return withJson({ status: "paid", ...saved });
+        const found = await this.#decide(transaction, order, call);
         if (found && found !== "dead") {
-          if (!saved) await this.#store.create(proofName, found.proof);
-          return withJson({ status: "paid", ...found });
+          // Another caller's proof may have been saved first.
+          const isOurs = equalBytes(await this.#store.create(proofName, found.proof), found.proof);
+          const first = isOurs ? found : await this.#savedProof(proofName, transaction);
+          return withJson({ status: "paid", ...(first ?? found) });
         }
         signal?.throwIfAborted();
         // If our clock says that it still lives, the clock is behind, and a new one would die too.
@@ -274,7 +278,7 @@ export class Wallet {
     signal.throwIfAborted();
     const fate = await this.#ledger.waitFate(transaction, { signal });
     if (fate.status === "dead") return fate.status;
-    return { transaction, position: fate.inclusion.position, proof: fate.inclusion.bytes };
+    return paidBy(transaction, fate.inclusion);
   }
 }
 

@@ -14,12 +14,14 @@ import {
   Ledger,
   Refusal,
   Sender,
+  verifyBatch,
   verifyPayment,
   verifyPreconfirmation,
   Wallet,
 } from "@larkspur/sdk";
 
 import { startNetwork } from "./network.js";
+import { committees, vector } from "./vectors.js";
 
 const network = await startNetwork();
 const committee = Committee.parse(network.committeeText);
@@ -102,6 +104,20 @@ describe("a payment is made at most once", { concurrency: 4 }, () => {
     const [open, ...others] = await wallet.unfinished();
     assert.deepEqual([open.key, others], ["k", []]);
     return expect("paid", await wallet.pay(open.key, open.payload));
+  });
+
+  story("by a call that another overtakes", async ({ wallet, payload, dir }) => {
+    let first;
+    const submit = async (transaction) => {
+      const outcome = await client.submit(transaction);
+      first = await wallet.cancel("k");
+      return outcome;
+    };
+    const deaf = { ledger: { committees: ledger.committees, waitFate: silent } };
+    const slow = new Wallet({ committee, submit }, sender, dir, deaf);
+    const second = await slow.pay("k", payload, { timeoutMs: 120_000 });
+    assert.equal(JSON.stringify(second), JSON.stringify(first));
+    return first;
   });
 
   story("after a crash before it was sent", async ({ wallet, faulty, payload }) => {
@@ -312,4 +328,13 @@ test("outcomes, payments and a feed's events can be written as JSON", async () =
       assert.equal(viaJson(event).header.height, `${event.header.height}`);
     else return assert.equal(viaJson(event).round.round, `${event.round.round}`);
   }
+});
+
+test("a forced proof gives only a bound on a payment that members may sequence", () => {
+  const batch = verifyBatch(committees.of_4, vector("batches", "forced entries and a void slot"));
+  const [{ position: slot, transaction }] = batch.entries;
+  const expected = { sender: null, payload: transaction.payload, transaction: transaction.bytes };
+  const sale = verifyPayment(committees.of_4, vector("forced_proofs", "the first slot"), expected);
+  assert.equal(`${sale.position}`, `${slot} or earlier`);
+  assert.equal(JSON.parse(JSON.stringify(sale)).position, `${slot} or earlier`);
 });

@@ -1,12 +1,15 @@
 //! The Rust SDK's wallet. The log says how often each payment was made.
 
-use std::{env, fs, time::Duration};
+use std::{env, fs, pin::pin, time::Duration};
 
 use futures::future::join_all;
 use larkspur_client::{
     Client, ExpectedPayment, Options, Outcome, Paid, Payment, Start, Update, Wallet, WalletError,
 };
-use larkspur_proof::{Height, SecretKey, Transaction, codec::Codec};
+use larkspur_proof::{
+    Digest, ForcedProof, Height, Round, SecretKey, Transaction, TransactionDraft, Via,
+    codec::Codec, fixtures::Fixture,
+};
 use tempfile::TempDir;
 
 use crate::stage::{Stage, committee_of, within};
@@ -171,5 +174,38 @@ async fn a_lost_answer_a_reused_key_or_a_damaged_file_leads_to_no_second_payment
     for (sender, payload) in [(Some(stranger.public()), &b"pay 5"[..]), (None, b"pay 50")] {
         let expected = ExpectedPayment { sender, payload };
         assert!(expected.verify(&client.committees(), &paid.proof, None).is_err());
+    }
+}
+
+#[tokio::test]
+async fn a_call_gives_the_proof_that_another_caller_has_saved_meanwhile() {
+    let customer = Customer::new().await;
+    let sent = customer.begin(Duration::from_secs(120)).await;
+    let slow = customer.cut_off(Duration::from_secs(120));
+    let mut waiting = pin!(slow.cancel("k"));
+    // Nothing has been sent, so it can only wait for the ledger. It then rests until it is polled again.
+    let round = customer.stage.round().await.round;
+    tokio::select! {
+        early = &mut waiting => panic!("{early:?}"),
+        _ = customer.stage.round_once("two rounds close", |it| it.round > round.next()) => {}
+    }
+    let Outcome::Confirmed(first) = customer.stage.client.submit(sent).await else { panic!() };
+    fs::write(customer.dir.path().join("6b.0.proof"), first.to_bytes()).unwrap();
+    assert_eq!(customer.assert_paid_once(waiting.await).await.proof, first.to_bytes());
+}
+
+#[test]
+fn a_forced_proof_gives_an_exact_position_only_to_a_ledger_only_payment() {
+    let fixture = Fixture::new(4);
+    let (network, known) = (fixture.committee.network(), fixture.committee.clone().into());
+    for (via, said) in [(Via::Ledger, "1:0"), (Via::Either, "1:0 or earlier")] {
+        let draft = TransactionDraft { network, via, expiry_ms: 9, salt: 0, payload: b"pay 5" };
+        let signed = draft.sign(&key());
+        let inbox = fixture.log().round(Round(1), 9, Digest::ZERO, vec![signed.clone()]);
+        let path = inbox.entries.tree().path(0);
+        let proof = ForcedProof { round: inbox.round, id: *signed.id(), entry: 0, path };
+        let expected = ExpectedPayment { sender: None, payload: b"pay 5" };
+        let paid = expected.verify(&known, &proof.to_bytes(), Some(signed.bytes())).unwrap();
+        assert_eq!(paid.position.to_string(), said);
     }
 }

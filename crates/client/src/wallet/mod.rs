@@ -15,7 +15,9 @@ use larkspur_proof::{SecretKey, Transaction, TransactionDraft, Via, codec::Codec
 use tokio::time::{Instant, sleep, timeout};
 
 use self::directory::Directory;
-use crate::{Client, Error, ExpectedPayment, Fate, Inclusion, Outcome, Paid, network::now_ms};
+use crate::{
+    Client, Error, ExpectedPayment, Fate, Inclusion, Outcome, Paid, Placement, network::now_ms,
+};
 
 const MAX_KEY_BYTES: usize = 100;
 const CANCELLED: &[u8] = b"cancelled\n";
@@ -147,8 +149,13 @@ impl Wallet {
             let left = self.client.network.options.deadline.saturating_sub(began.elapsed());
             match timeout(left, self.decide(&transaction, order, &mut last_refusal)).await {
                 Ok(Some(Decision::Paid(paid))) => {
-                    self.files.create(&proof_name(key, attempt), &paid.proof).await?;
-                    return Ok(Payment::Paid(paid));
+                    let name = proof_name(key, attempt);
+                    if self.files.create(&name, &paid.proof).await? == paid.proof {
+                        return Ok(Payment::Paid(paid));
+                    }
+                    // Another caller's proof was saved first.
+                    let first = self.saved_proof(&name, &transaction).await?;
+                    return Ok(Payment::Paid(first.unwrap_or(paid)));
                 }
                 // If our clock says that it still lives, it is behind, and a new one would die too.
                 Ok(Some(Decision::Dead))
@@ -264,7 +271,7 @@ fn paid(transaction: &Transaction, inclusion: &Inclusion) -> Step {
         Inclusion::Settled(proof) => proof.to_bytes(),
         Inclusion::Accepted(_) => return Step::Done,
     };
-    let (transaction, position) = (transaction.clone(), inclusion.position());
+    let (transaction, position) = (transaction.clone(), Placement::of(inclusion, transaction));
     Step::Decided(Decision::Paid(Paid { transaction, position, proof: proof.into() }))
 }
 

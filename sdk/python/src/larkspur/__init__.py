@@ -41,7 +41,7 @@ from ._ordered import OrderedStream
 from ._stream import Token
 from ._submit import Confirmed, Outcome, Refused, Unknown
 from ._transaction import SenderKey, Transaction
-from ._verifier import Paid, Verifier
+from ._verifier import Paid, UpperBound, Verifier
 from ._wallet import Cancelled, Payment, Wallet
 
 __all__ = [
@@ -94,6 +94,7 @@ __all__ = [
     "Token",
     "Transaction",
     "Unknown",
+    "UpperBound",
     "Verdict",
     "Verifier",
     "Wallet",

@@ -19,6 +19,16 @@ Signed = TypeVar("Signed", Transaction, ForcedReceipt, AbsenceProof)
 
 
 @dataclass(frozen=True, slots=True)
+class UpperBound:
+    """The transaction is at its forced slot, unless the committee has sequenced it earlier."""
+
+    slot: Position
+
+    def __str__(self) -> str:
+        return f"{self.slot} or earlier"
+
+
+@dataclass(frozen=True, slots=True)
 class Paid:
     """A transaction that has a position for ever, and the verified proof of that."""
 
@@ -26,8 +36,10 @@ class Paid:
     proof: Preconfirmation | SettlementProof | ForcedProof
 
     @property
-    def position(self) -> Position:
-        """With a forced proof, it is this position or an earlier one."""
+    def position(self) -> Position | UpperBound:
+        """For a bound, `Client.wait_settled` with the transaction's id gives the exact position."""
+        if isinstance(self.proof, ForcedProof) and not self.transaction.ledger_only:
+            return UpperBound(self.proof.position)
         return self.proof.position
 
 

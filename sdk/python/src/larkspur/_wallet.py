@@ -115,8 +115,11 @@ class Wallet:
                 async with asyncio.timeout_at(deadline):
                     found = await self._decide(transaction, call)
             if isinstance(found, Paid):
-                await asyncio.to_thread(self._files.create, proof_name, found.proof.encoded)
-                return found
+                ours = found.proof.encoded
+                if await asyncio.to_thread(self._files.create, proof_name, ours) == ours:
+                    return found
+                # Another caller's proof was saved first.
+                return self._saved_proof(proof_name, transaction) or found
             # If our clock says that it still lives, it is behind, and a new one would die too.
             is_clock_behind = call.payload is not None and transaction.expiry_ms > _now_ms()
             if found is None or is_clock_behind:

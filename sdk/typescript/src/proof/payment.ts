@@ -7,16 +7,16 @@ import type { Hex } from "./codec.js";
 import type { Trusted } from "./epochs.js";
 import { ensure } from "./error.js";
 import { withJson } from "./json.js";
-import type { Position } from "./position.js";
+import { type Position, UpperBound } from "./position.js";
 import { type Preconfirmation, verifyPreconfirmation } from "./preconfirmation.js";
-import { verifyForcedProof, verifySettlementProof } from "./settlement.js";
+import { type LedgerProof, verifyForcedProof, verifySettlementProof } from "./settlement.js";
 import { type Transaction, verifyTransaction } from "./transaction.js";
 
 /** A transaction that has a position for ever. */
 export interface Paid {
   readonly transaction: Transaction;
-  /** With a forced proof, it is this position or an earlier one. */
-  readonly position: Position;
+  /** For a bound, `Ledger.waitSettled` with the transaction's id gives the exact position. */
+  readonly position: Position | UpperBound;
   /** The file that proves it: a pre-confirmation, a settlement proof or a forced proof. */
   readonly proof: Uint8Array;
   /** The proof, if it is a pre-confirmation. The other two are final already. */
@@ -42,7 +42,7 @@ export function verifyPayment(
   if (sender === undefined || payload === undefined) {
     throw new TypeError("give the payload that you expect, and the sender, or null for anyone");
   }
-  const magic = String.fromCharCode(...proof.subarray(0, 4));
+  const magic = magicOf(proof);
   const verifyFinal = magic === "LKFP" ? verifyForcedProof : verifySettlementProof;
   const preconfirmation = ["LKFP", "LKSP"].includes(magic)
     ? undefined
@@ -56,7 +56,17 @@ export function verifyPayment(
   const isFromSender = sender === null || transaction.sender === sender.toLowerCase();
   ensure(isFromSender, "mismatch", "the payment is from another sender");
   ensure(hasPayload(transaction, payload), "mismatch", "the payment has another payload");
-  return withJson({ transaction, position: proved.position, proof: proved.bytes, preconfirmation });
+  return withJson({ ...paidBy(transaction, proved), preconfirmation });
+}
+
+/** What a verified proof of this transaction shows. */
+export function paidBy(transaction: Transaction, { position, bytes }: LedgerProof): Paid {
+  const isBound = magicOf(bytes) === "LKFP" && !transaction.ledgerOnly;
+  return { transaction, position: isBound ? new UpperBound(position) : position, proof: bytes };
+}
+
+function magicOf(proof: Uint8Array): string {
+  return String.fromCharCode(...proof.subarray(0, 4));
 }
 
 /** Whole bytes are compared, so no payload can read one way here and another way elsewhere. */

@@ -41,3 +41,16 @@ export class Position {
     return this.toString();
   }
 }
+
+/** The transaction is at its forced `slot`, unless the committee has sequenced it earlier. */
+export class UpperBound {
+  constructor(readonly slot: Position) {}
+
+  toString(): string {
+    return `${this.slot} or earlier`;
+  }
+
+  toJSON(): string {
+    return this.toString();
+  }
+}

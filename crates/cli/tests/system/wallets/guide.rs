@@ -1,5 +1,5 @@
 use larkspur_client::proof::{Committee, Preconfirmation, SecretKey, codec::Codec};
-use larkspur_client::{Client, ExpectedPayment, Options, Payment, Wallet};
+use larkspur_client::{Client, ExpectedPayment, Key, Options, Payment, Wallet};
 
 #[tokio::main]
 async fn main() -> Result<(), Box<dyn std::error::Error>> {
@@ -18,9 +18,10 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     // The merchant, who is handed the two files. The check needs no network.
     let sale = order.verify(&client.committees(), &paid.proof, Some(paid.transaction.bytes()))?;
     println!("confirmed at {}", sale.position);
-    match Preconfirmation::from_bytes(sale.proof) {
-        Ok(promise) => println!("settled at {}", client.wait_honoured(&promise).await?.position()),
-        Err(_) => println!("settled at {}", sale.position), // The ledger's proof came first.
-    }
+    let settled = match Preconfirmation::from_bytes(sale.proof) {
+        Ok(promise) => client.wait_honoured(&promise).await?,
+        Err(_) => client.wait_settled(Key::Id(*sale.transaction.id())).await?,
+    };
+    println!("settled at {}", settled.position());
     Ok(())
 }
