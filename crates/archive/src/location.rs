@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, fs, io, path::PathBuf, str::FromStr, sync::Arc,
 use object_store::{
     ClientOptions, ObjectStore, RetryConfig, StaticCredentialProvider,
     aws::{AmazonS3Builder, AwsCredential},
-    client::{DnsFuture, DnsResolver},
+    client::{HttpClient, HttpConnector},
     local::LocalFileSystem,
     path::Path,
     prefix::PrefixStore,
@@ -201,15 +201,11 @@ impl S3Settings {
         let unused =
             AwsCredential { key_id: String::new(), secret_key: String::new(), token: None };
         let provider = StaticCredentialProvider::new(self.credential.unwrap_or(unused));
-        let allows_http = self.endpoint.as_ref().is_some_and(|it| it.scheme() == "http");
-        let client = ClientOptions::new()
-            .with_timeout(REQUEST_TIMEOUT)
-            .with_allow_http(allows_http)
-            .with_dns_resolver(Arc::new(Names));
+        let scheme = self.endpoint.as_ref().map_or("https", Url::scheme).to_owned();
         let mut builder = AmazonS3Builder::new()
             .with_credentials(Arc::new(provider))
             .with_skip_signature(is_anonymous)
-            .with_client_options(client)
+            .with_http_connector(Connector { scheme })
             // A signed payload is hashed on the runtime's thread. Objects have their own checksum.
             .with_unsigned_payload(true)
             // Callers report a failure and try again, so the library need not hide one for minutes.
@@ -224,14 +220,16 @@ impl S3Settings {
     }
 }
 
-/// The library's own look-ups would block threads that the follower's disk needs.
 #[derive(Debug)]
-struct Names;
+struct Connector {
+    scheme: String,
+}
 
-impl DnsResolver for Names {
-    fn resolve(&self, host: &str) -> DnsFuture {
-        let host = host.to_owned();
-        Box::pin(async move { Ok(larkspur_api::dial::addresses(&host).await?) })
+impl HttpConnector for Connector {
+    fn connect(&self, _: &ClientOptions) -> object_store::Result<HttpClient> {
+        let client = larkspur_http::client(&self.scheme, REQUEST_TIMEOUT);
+        let failed = |error| object_store::Error::Generic { store: "S3", source: Box::new(error) };
+        client.map(HttpClient::new).map_err(failed)
     }
 }
 

@@ -162,17 +162,13 @@ impl Ethereum {
     }
 }
 
-/// It follows no redirect and uses no proxy, as whoever answers is trusted.
 fn transport(url: &str) -> Result<Http<reqwest::Client>, Error> {
     let wrong = "the Ethereum node's URL must begin with http:// or https://";
     let url =
         url.parse::<reqwest::Url>().ok().filter(|it| ["http", "https"].contains(&it.scheme()));
     let url = url.ok_or(Error::Setup(wrong.into()))?;
-    let client = reqwest::Client::builder().timeout(CALL_TIMEOUT).no_proxy();
-    let client = client.redirect(reqwest::redirect::Policy::none());
-    // Plain HTTP must work on a system that has no trusted roots.
-    let client = if url.scheme() == "http" { client.tls_certs_only([]) } else { client };
-    let client = client.build().map_err(|it| Error::Setup(format!("cannot set up TLS: {it}")))?;
+    let client = larkspur_http::client(url.scheme(), CALL_TIMEOUT);
+    let client = client.map_err(|it| Error::Setup(format!("cannot set up TLS: {it}")))?;
     let settings = HttpTransportSettings::default().with_max_response_size(MAX_ANSWER_BYTES);
     Ok(Http::with_client(client, url).with_settings(settings))
 }

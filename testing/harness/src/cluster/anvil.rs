@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use alloy::{rpc::client::RpcClient, transports::http::reqwest};
+use alloy::rpc::client::RpcClient;
 use larkspur_proof::Address;
 use serde_json::{Value, json};
 use tokio::time::{Instant, sleep};
@@ -79,8 +79,7 @@ impl Anvil {
         ];
         let command = [PathBuf::from(program).into()].into_iter().chain(flags.map(OsString::from));
         let process = Process::new("anvil".into(), command.collect(), logs, killer.group());
-        let http =
-            reqwest::Client::builder().no_proxy().tls_certs_only([]).build().map_err(failed)?;
+        let http = larkspur_http::client("http", Duration::MAX).map_err(failed)?;
         let client =
             RpcClient::new_http_with_client(http, network::url(address).parse().map_err(failed)?);
         Ok(Self { _killer: killer, process, _port: reserved, address, client })

@@ -145,7 +145,7 @@ impl Miner {
 }
 
 pub fn http() -> reqwest::Client {
-    reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap()
+    larkspur_http::client("http", std::time::Duration::MAX).unwrap()
 }
 
 pub fn quantity(value: &Value) -> u64 {
