@@ -6,6 +6,7 @@
 //! Every call here makes one attempt and can be repeated. The caller decides when to try again.
 
 mod archives;
+mod custody;
 mod error;
 #[cfg(feature = "fixtures")]
 pub mod fixtures;
@@ -23,6 +24,7 @@ use object_store::ObjectStore;
 use parking_lot::RwLock;
 
 pub use archives::Archives;
+pub use custody::Custody;
 pub use error::{Error, Fault};
 pub use layout::{Chunk, Head, Object, SettlingRound};
 pub use location::{Access, Location, LocationError};

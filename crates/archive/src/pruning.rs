@@ -131,7 +131,7 @@ impl PruningGate {
 }
 
 impl Archives {
-    async fn have(&self, copies: usize, last: &Header, reads_whole: bool) -> bool {
+    pub(crate) async fn have(&self, copies: usize, last: &Header, reads_whole: bool) -> bool {
         let checks = FuturesUnordered::new();
         for (number, archive) in self.all.iter().enumerate() {
             checks.push(async move {

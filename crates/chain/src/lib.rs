@@ -31,6 +31,7 @@ mod halt;
 mod hashing;
 mod header_chain;
 mod jobs;
+mod kept;
 mod leaders;
 mod load;
 mod log;
@@ -56,6 +57,7 @@ pub use durable::{
 pub use halt::Halt;
 pub use header_chain::{Discontinuity, HeaderChain};
 pub use jobs::{Deriver, Indexed, Indexer};
+pub use kept::Kept;
 pub use larkspur_proof::{Rank, View};
 pub use leaders::{interleave, leader};
 pub use load::Load;

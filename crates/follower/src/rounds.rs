@@ -1,6 +1,8 @@
 //! Comparing what the ledger signed with the chain. A mismatch does not show which of the two is
 //! at fault, so its alarm names nobody, and keeps both sides.
 
+mod custody;
+
 use std::{
     convert::Infallible,
     sync::{Arc, atomic::Ordering::Relaxed},
@@ -10,7 +12,7 @@ use futures::StreamExt;
 use larkspur_archive::Unneeded;
 use larkspur_chain::slots;
 use larkspur_proof::{Batch, CertifiedHeader, FinalRound, Height, Inbox, Round, codec::Codec};
-use tokio::time::sleep;
+use tokio::{sync::watch, time::sleep};
 
 use crate::{claims::Finding, error::Error, shared::Shared};
 
@@ -45,6 +47,18 @@ impl Shared {
 
     /// Checks every round in full once the chain has absorbed it, and prunes what it settles.
     pub(crate) async fn check_absorbed_rounds(self: &Arc<Self>) -> Result<Infallible, Error> {
+        let unneeded = watch::Sender::default();
+        tokio::select! {
+            biased;
+            never = self.prune(&unneeded) => Ok(never),
+            failed = self.check_each_round(&unneeded) => failed,
+        }
+    }
+
+    async fn check_each_round(
+        self: &Arc<Self>,
+        unneeded: &watch::Sender<Unneeded>,
+    ) -> Result<Infallible, Error> {
         self.tip_when(|tip| tip.height > Height(0)).await;
         let oldest = self.until_repaired(|shared| {
             let oldest = shared.reader.heights().map_or(Height(0), |kept| *kept.start());
@@ -67,7 +81,7 @@ impl Shared {
             // After an alarm, what the ledger has settled may not be this chain.
             if !self.alarms.cast_doubt() {
                 let before_log_time_ms = self.retained_from_ms(&self.tip.borrow());
-                self.pruning.release(Unneeded {
+                unneeded.send_replace(Unneeded {
                     settled,
                     before_log_time_ms,
                     before_expiry_ms: closed_ms,

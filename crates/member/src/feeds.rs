@@ -16,7 +16,7 @@ use larkspur_api::{
     Code, MAX_MESSAGE_BYTES, Refusal, STANDBY_HEADER,
     v1::{FollowRequest, follow_request, follow_response::Item, member_client::MemberClient},
 };
-use larkspur_base::Batches;
+use larkspur_base::{BaseLedger, Batches};
 use larkspur_proof::{Batch, Committees, Header, Height, codec::Codec};
 use larkspur_protocol::{Authenticator, Verified, Verifier};
 use parking_lot::Mutex;
@@ -61,19 +61,33 @@ impl Feeds {
 
     /// Whether this may be a working committee's newest header, by this machine's clock.
     pub fn is_recent(&self, header: &Header) -> bool {
-        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        now.saturating_sub(Duration::from_millis(header.log_time_ms)) <= self.quiet
+        age(header) <= self.quiet
     }
 
-    /// The highest batch that a member shows, or else the ledger's of the height `settled`.
-    pub async fn newest(&self, settled: Height) -> Option<Verified<Batch>> {
-        let wait = self.learnt.lock().1;
-        let newest = async |source: Source| {
-            let from = (source == Source::Ledger).then_some(settled.max(Height(1)));
-            timeout(wait, self.open(&source, from, 1).next()).await.ok()??.ok()
+    /// A batch that is shown to be near the end of the log, from which an empty one searches for its
+    /// start (N10). That it is the highest to verify shows nothing: the rest may be of a later epoch.
+    pub async fn newest(&self, ledger: &dyn BaseLedger) -> Option<Verified<Batch>> {
+        let (wait, committee) = (self.learnt.lock().1, self.known.newest());
+        let first = async |source: Source, from| {
+            timeout(wait, self.open(&source, from, 1).next()).await.ok().flatten()
         };
-        let shown = join_all(self.sources(settled).into_iter().map(newest)).await;
-        shown.into_iter().flatten().max_by_key(|batch| batch.header().height)
+        let members = committee.file().members.iter().map(|it| Source::Member(it.url.clone()));
+        let shown = join_all(members.map(|member| first(member, None))).await;
+        let may_be_later =
+            shown.iter().flatten().any(|it| matches!(it, Err(it) if it.code == Code::BadData));
+        let highest = shown.into_iter().flatten().flatten().max_by_key(|it| it.header().height);
+        // It fetches a lifetime of the log in any case.
+        let lifetime = Duration::from_millis(committee.parameters().max_lifetime_ms.into());
+        if let Some(batch) = highest.filter(|it| age(it.header()) <= lifetime.max(self.quiet)) {
+            return Some(batch);
+        }
+        // An Ethereum node may be any distance behind.
+        if may_be_later || committee.file().ledger.contract().is_some() {
+            return None;
+        }
+        let round = timeout(wait, ledger.newest_round()).await.ok()?.ok()?;
+        let settled = round.map_or(Height(0), |round| round.header.settled_height).max(Height(1));
+        first(Source::Ledger, Some(settled)).await?.ok().filter(|it| it.header().height == settled)
     }
 
     /// Up to `count` batches from `from` on. It ends early once every source has failed to give the next.
@@ -135,6 +149,11 @@ impl Feeds {
         };
         items.map(verify).buffered(CHECKS_AT_ONCE).boxed()
     }
+}
+
+fn age(header: &Header) -> Duration {
+    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    now.saturating_sub(Duration::from_millis(header.log_time_ms))
 }
 
 /// For a replica, whose peers need not hold the batches of earlier epochs (N6).

@@ -3,7 +3,8 @@
 //! It has no keys. It only leaves a disk from which [`crate::Safety`] can enter a later epoch.
 
 use larkspur_chain::{
-    Halt, IdIndex, Log, LogStart, Record, Recovered, Source, StartSearch, UncertifiedBatch, Write,
+    Halt, IdIndex, Kept, Log, LogStart, Record, Recovered, Source, StartSearch, UncertifiedBatch,
+    Write,
 };
 use larkspur_proof::{
     Batch, CertifiedHeader, Committees, Digest, Header, Height, Share, Signature,
@@ -40,6 +41,7 @@ pub struct Standby {
     /// It notes which ids a log lacks that starts midway (R18).
     signer: Signer,
     start: LogStart,
+    kept: Kept,
     /// What the disk holds once `records` are written, apart from the uncertified batches.
     disk: Recovered,
     records: Vec<Record>,
@@ -72,7 +74,8 @@ impl Standby {
         let uncertified = std::mem::take(&mut disk.uncertified);
         let (log, _) = Log::new(committees.clone(), ids, disk.certified.clone(), uncertified)?;
         let (start, records) = (LogStart::Unknown, Vec::new());
-        let mut standby = Self { committees, log, signer, start, disk, records };
+        let kept = Kept::at_start(committees.newest());
+        let mut standby = Self { committees, log, signer, start, kept, disk, records };
         standby.vouch()?;
         Ok(standby)
     }
@@ -128,8 +131,13 @@ impl Standby {
             start @ LogStart::Searching(_) => {
                 Wanted::Probe(start.wanted_probe().expect("the search is not over"))
             }
-            LogStart::At(height) => Wanted::From(*height),
+            LogStart::At(height) => self.kept.start(*height).map_or(Wanted::Newest, Wanted::From),
         }
+    }
+
+    /// Takes which batches an empty log may skip (R4). Call it with each [`Wanted::Newest`].
+    pub fn on_kept(&mut self, kept: Kept) {
+        self.kept = kept;
     }
 
     /// Takes the batch that is wanted, and ignores any other.

@@ -12,7 +12,8 @@ use tokio::{task::JoinSet, time::sleep};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    stage::{Stage, committee_of},
+    settlement::{forgetful, released_at_ms, settle_past},
+    stage::{Stage, committee_of, metric, until},
     till::Till,
 };
 
@@ -85,6 +86,23 @@ async fn what_is_pinned_to_a_member_that_stays_is_confirmed_through_a_replacemen
     stop.cancel();
     let paid = paying.await.unwrap();
     assert!((1..=2).all(|epoch| paid.iter().any(|it| it.header().epoch == epoch)));
+    stage.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_spare_that_reaches_only_the_ledger_does_not_replay_the_history() {
+    let mut stage = Stage::start(Options { replacements: 1, ..forgetful(5_000) }).await;
+    let old = stage.till.confirm(1).await[0].header().height;
+    settle_past(&stage, released_at_ms(&stage).await).await;
+    // The last settled batch must itself show that much to be settled.
+    settle_past(&stage, stage.round().await.closed_ms).await;
+    stage.hit_all(Action::Pause).await;
+    stage.hit(Action::Replace, MemberId(0)).await;
+    let config = stage.cluster.layout().dir().join("member-0-1/member.toml");
+    let spare = larkspur_member::Config::load(&config).unwrap().admin_listen;
+    let oldest = async || metric(spare, "larkspur_oldest_height").await;
+    until("the spare has a log", async || oldest().await > Some(0)).await;
+    assert!(oldest().await > Some(old.0), "it replays the history");
     stage.finish().await;
 }
 

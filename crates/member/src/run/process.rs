@@ -2,6 +2,7 @@
 
 use std::{io, sync::Arc, time::Duration};
 
+use larkspur_archive::Custody;
 use larkspur_base::{Base, Node};
 use larkspur_proof::Committees;
 use larkspur_protocol::{Load, OldLane, Recovered};
@@ -221,6 +222,11 @@ impl Process<'_> {
 
     pub fn feeds(&self, known: &Arc<Committees>) -> Feeds {
         Feeds::new(known.clone(), self.base.batches.clone(), self.member.quiet())
+    }
+
+    pub fn custody(&self) -> Custody {
+        let Member { pinned, archives, config, .. } = self.member;
+        Custody::new(pinned, archives.clone(), config.archive_copies.map_or(1, usize::from))
     }
 
     pub fn upkeep<'a>(

@@ -3,9 +3,12 @@
 use std::{sync::Arc, time::Duration};
 
 use larkspur_api::uptime::Uptime;
-use larkspur_proof::Committees;
-use larkspur_protocol::{Departure, Load, Recovered, Setup, Verifier};
-use tokio::time::timeout;
+use larkspur_proof::{Committee, Committees, MemberId};
+use larkspur_protocol::{Departure, Event, Load, Recovered, Setup, Verifier};
+use tokio::{
+    sync::mpsc,
+    time::{sleep, timeout},
+};
 
 use super::{
     FIRST_START, RunError, Start,
@@ -17,6 +20,7 @@ use crate::{
     connector::Connected,
     driver::{Clocks, Disk, Driver},
     hold::{HOLD_MS, Hold},
+    input::Input,
     keys::Seat,
     progress::Progress,
     witnessing,
@@ -25,6 +29,8 @@ use crate::{
 
 /// How long the links of a closed epoch stay up, so that its closing proof reaches slower peers (N5).
 const LINGER: Duration = Duration::from_secs(5);
+/// How often a member with an empty log checks which batches it may skip.
+const CUSTODY_INTERVAL: Duration = Duration::from_secs(1);
 
 impl Process<'_> {
     /// Runs the newest epoch's replica until the epoch has closed, or else until the member is stopped.
@@ -56,6 +62,7 @@ impl Process<'_> {
             self.plans.connector.connect(committee, seat);
         tasks.spawn(posted.pass_on(input_sender.clone()));
         tasks.spawn(self.plans.clone().pass_on(epoch, input_sender.clone()));
+        tasks.spawn(self.report_kept(committee.clone(), me, input_sender.clone()));
         let peers = (me, &links, &input_sender);
         let background = Background::start(
             &tasks,
@@ -116,6 +123,23 @@ impl Process<'_> {
         }
         let Departure { recovered, lane } = replica.leave();
         Ok(Some(Handover { recovered, submissions, lane: Some(lane), is_level }))
+    }
+
+    /// Tells the replica which batches it may skip (R4), until its log has begun.
+    fn report_kept(
+        &self,
+        committee: Arc<Committee>,
+        me: MemberId,
+        inputs: mpsc::Sender<Input>,
+    ) -> impl Future<Output = ()> + use<> {
+        let (mut custody, log) = (self.custody(), self.reader.clone());
+        async move {
+            while log.heights().is_none() {
+                let kept = custody.check(&committee, Some(me)).await;
+                _ = inputs.send(Event::Kept(kept).into()).await;
+                sleep(CUSTODY_INTERVAL).await;
+            }
+        }
     }
 
     /// Takes transactions in until the next replica has a status of its own.

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use futures::StreamExt;
 use larkspur_api::Code;
 use larkspur_proof::{Batch, ClosingProof, Committees, Height, Transaction};
-use larkspur_protocol::{Load, Standby, Verified, Verifier, Wanted, admission::Credit};
+use larkspur_protocol::{Kept, Load, Standby, Verified, Verifier, Wanted, admission::Credit};
 use tokio::time::sleep;
 
 use super::{
@@ -95,9 +95,16 @@ impl Process<'_> {
         }
         let closing = known.last_closing().filter(|_| is_outdated);
         let last = closing.map_or(Height(u64::MAX), |closing| closing.header().height);
+        let mut custody = self.custody();
         loop {
             let batch = match standby.wanted() {
-                Wanted::Newest => feeds.newest(self.settled_height()).await,
+                Wanted::Newest => match custody.check(known.newest(), None).await {
+                    Kept::Unknown => None,
+                    kept => {
+                        standby.on_kept(kept);
+                        feeds.newest(&*self.base.ledger).await
+                    }
+                },
                 Wanted::Probe(height) => feeds.follow(height, 1).next().await,
                 Wanted::From(height) => {
                     let count = last.0.saturating_sub(height.0 - 1).try_into().unwrap_or(u32::MAX);
@@ -177,21 +184,26 @@ impl Process<'_> {
     async fn report(&self, known: &Committees, feeds: &Feeds) -> std::convert::Infallible {
         let has_seat = |epoch| self.plans.keys.lock().seat_in(known.nearest(epoch)).is_some();
         let mut closings = known.closings_from(0).iter().map(ClosingProof::header);
-        let last_signed = closings.rfind(|it| has_seat(it.epoch)).map_or(Height(0), |it| it.height);
-        loop {
-            let standby = if self.settled_height() < last_signed {
-                status::Standby::Leaving
-            } else if self.gateway.newest().is_some_and(|it| feeds.is_recent(&it.header)) {
-                status::Standby::Level
-            } else {
-                status::Standby::Behind
-            };
-            let role = Role::Standby(standby);
-            let update = |it: &mut Status| std::mem::replace(&mut it.role, role) != role;
-            if self.status.send_if_modified(update) {
-                tracing::info!(?standby, "the member's status changed");
+        if let Some(last_signed) = closings.rfind(|it| has_seat(it.epoch)).map(|it| it.height) {
+            self.show(status::Standby::Leaving);
+            while self.settled_height() < last_signed {
+                sleep(PAUSE).await;
             }
+            let oldest = self.reader.heights().map_or(last_signed, |held| *held.start());
+            self.custody().until_kept(known.newest(), oldest..=last_signed).await;
+        }
+        loop {
+            let is_level = self.gateway.newest().is_some_and(|it| feeds.is_recent(&it.header));
+            self.show(if is_level { status::Standby::Level } else { status::Standby::Behind });
             sleep(PAUSE).await;
+        }
+    }
+
+    fn show(&self, standby: status::Standby) {
+        let role = Role::Standby(standby);
+        let update = |it: &mut Status| std::mem::replace(&mut it.role, role) != role;
+        if self.status.send_if_modified(update) {
+            tracing::info!(?standby, "the member's status changed");
         }
     }
 

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use larkspur_proof::{Committees, Height, MemberId, Round};
 use larkspur_protocol::{
-    BlockId, Departure, Event, Halt, Message, Now, OldLane, PendingSync, ProcessNonce, Recovered,
-    Replica, Setup, Standby, Status,
+    BlockId, Departure, Event, Halt, Kept, Message, Now, OldLane, PendingSync, ProcessNonce,
+    Recovered, Replica, Setup, Standby, Status,
 };
 
 use super::entry::Entry;
@@ -228,9 +228,12 @@ impl Host {
         });
         let (keyring, committees) = (&keyrings[self.epoch()], self.committees(keyrings));
         let ids = self.ids.clone();
+        // The simulated ledger stores its batches, even where it plays a contract.
+        let kept = Kept::Settled;
         let Some(me) = keyring.seat(self.address.member) else {
             let verify = keyring.verify(self.rng.secret());
-            self.standby = Some(Standby::new(committees, verify, Box::new(ids), recovered)?);
+            let standby = Standby::new(committees, verify, Box::new(ids), recovered)?;
+            self.standby.insert(standby).on_kept(kept);
             return Ok(());
         };
         self.take_seat(scenario, keyrings, me);
@@ -250,6 +253,7 @@ impl Host {
         };
         let steady_ms = self.rng.one_of(&[0, 86_400_000]);
         let mut replica = Replica::new(setup, Now { steady_ms, unix_ms })?;
+        replica.handle(Event::Kept(kept), Now { steady_ms, unix_ms });
         let (lane, entry) = lane.unzip();
         lane.into_iter().for_each(|lane| replica.inherit(lane));
         self.process = Some(Process {

@@ -3,6 +3,7 @@
 mod archives;
 mod bare;
 mod commands;
+mod custody;
 mod denials;
 mod epochs;
 mod faults;

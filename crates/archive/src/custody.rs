@@ -1,0 +1,177 @@
+//! Whether a node may let a batch go: prune it, leave with it, or begin its log after it (X13).
+
+use std::{future::ready, ops::RangeInclusive, time::Duration};
+
+use futures::{StreamExt, future::join_all, stream, stream::FuturesUnordered};
+use larkspur_api::{member_client, v1::StatusRequest};
+use larkspur_chain::Kept;
+use larkspur_proof::{Committee, Header, Height, MemberId};
+use tokio::{
+    task::spawn_blocking,
+    time::{Instant, sleep, timeout},
+};
+
+use crate::{Archive, Archives, Chunk, read::CHUNKS_AHEAD};
+
+/// How many chunks are checked at once, without their data.
+const CHECKS_AT_ONCE: usize = 32;
+const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(10);
+const MEMBER_TIMEOUT: Duration = Duration::from_secs(2);
+/// Between two looks for a chunk that a leaver waits for.
+const PAUSE: Duration = Duration::from_secs(1);
+/// A node that waits says why, this often.
+const WARNING_INTERVAL: Duration = Duration::from_secs(60);
+
+/// What a node has proved of how far the log is kept outside the committee.
+#[derive(Clone)]
+pub struct Custody {
+    archives: Archives,
+    copies: usize,
+    kept: Kept,
+    warned: Instant,
+}
+
+impl Custody {
+    /// On Ethereum, a batch is kept once `copies` of `archives` have it.
+    pub fn new(committee: &Committee, archives: Archives, copies: usize) -> Self {
+        Self { archives, copies, kept: Kept::at_start(committee), warned: Instant::now() }
+    }
+
+    /// Asks the other members of `committee` where their logs begin, and follows the archives from
+    /// there to the first chunk that they lack. With the stand-in, it asks nobody.
+    pub async fn check(&mut self, committee: &Committee, me: Option<MemberId>) -> Kept {
+        let before = match self.kept {
+            Kept::Settled => return Kept::Settled,
+            Kept::Unknown => None,
+            Kept::UpTo(height) => Some(height),
+        };
+        let mut last = before.max(let_go_by_members(committee, me).await);
+        let first = Chunk::of(last.unwrap_or_default().next());
+        let this = &*self;
+        let check = |chunk: Chunk| async move {
+            timeout(ARCHIVE_TIMEOUT, this.is_archived(chunk, false)).await.ok()?.then_some(chunk)
+        };
+        // One chunk alone at first, as most checks find nothing new.
+        let later = stream::iter(first.next().0..).map(Chunk).map(check).buffered(CHECKS_AT_ONCE);
+        let mut chunks = stream::once(check(first)).chain(later).boxed();
+        while let Some(Some(chunk)) = chunks.next().await {
+            last = Some(chunk.last());
+        }
+        drop(chunks);
+        if last.is_none() && is_warning_due(&mut self.warned) {
+            tracing::warn!(
+                "cannot tell which batches are archived, so none is skipped or pruned: no archive \
+                 has the first, and too few members answer at their URLs"
+            );
+        }
+        self.kept = last.map_or(Kept::Unknown, Kept::UpTo);
+        self.kept
+    }
+
+    /// Waits until a leaver of `committee` may give up its copy of these settled batches. No copy
+    /// of theirs may be left on a member, so it verifies the archives' data too.
+    pub async fn until_kept(&mut self, committee: &Committee, heights: RangeInclusive<Height>) {
+        let last = *heights.end();
+        if self.kept == Kept::Settled || self.archives.is_empty() {
+            while self.check(committee, None).await.of_settled(last) < last {
+                if is_warning_due(&mut self.warned) {
+                    tracing::warn!("this member must stay up: list the network's `archives`");
+                }
+                sleep(PAUSE).await;
+            }
+            return;
+        }
+        let this = &*self;
+        let wait = |chunk: Chunk| async move {
+            let mut warned = Instant::now();
+            while !this.is_archived(chunk, true).await {
+                if is_warning_due(&mut warned) {
+                    let height = chunk.first().0;
+                    tracing::warn!(height, "this member must stay up: its archives lack a chunk");
+                }
+                sleep(PAUSE).await;
+            }
+        };
+        let chunks = stream::iter(Chunk::of(*heights.start()).0..=Chunk::of(last).0).map(Chunk);
+        chunks.for_each_concurrent(CHUNKS_AHEAD, wait).await;
+    }
+
+    /// The test by which members prune (X10). A certificate stands in for the node's own header.
+    async fn is_archived(&self, chunk: Chunk, reads_whole: bool) -> bool {
+        let headers = FuturesUnordered::new();
+        for archive in self.archives.all.iter() {
+            headers.push(archive.verified_header(chunk.last()));
+        }
+        match headers.filter_map(ready).next().await {
+            Some(last) => self.archives.have(self.copies, &last, reads_whole).await,
+            None => false,
+        }
+    }
+}
+
+impl Archive {
+    async fn verified_header(&self, height: Height) -> Option<Header> {
+        let certified = self.header(height).await.ok()?;
+        self.learn_committee(certified.header.epoch).await.ok()?;
+        let verify = move |archive: &Self| {
+            archive.verify_certificate(&certified).ok().map(|()| certified.header.clone())
+        };
+        self.off_thread(verify).await
+    }
+}
+
+fn is_warning_due(warned: &mut Instant) -> bool {
+    let is_due = warned.elapsed() >= WARNING_INTERVAL;
+    if is_due {
+        *warned = Instant::now();
+    }
+    is_due
+}
+
+async fn let_go_by_members(committee: &Committee, me: Option<MemberId>) -> Option<Height> {
+    let peers = committee.ids().filter(|&id| Some(id) != me).filter_map(|id| committee.member(id));
+    let calls = Vec::from_iter(peers.map(|peer| oldest_height(peer.url.clone())));
+    let_go(&join_all(calls).await, committee.max_faulty())
+}
+
+/// Where a member says that its log begins, or 0 if that is empty.
+async fn oldest_height(url: String) -> Option<Height> {
+    // For `https`, this reads the system's roots from the disk.
+    let mut member = spawn_blocking(move || member_client(&url)).await.ok()?.ok()?;
+    let status = timeout(MEMBER_TIMEOUT, member.status(StatusRequest {})).await.ok()?.ok()?;
+    Some(Height(status.into_inner().oldest_height))
+}
+
+/// The last batch that f+1 members have let go, so that an honest one has found it kept, or else that
+/// no member has. `None` if too few have answered.
+fn let_go(oldest: &[Option<Height>], max_faulty: usize) -> Option<Height> {
+    let mut answers = Vec::from_iter(oldest.iter().flatten().map(|height| height.0));
+    if answers.len() < oldest.len().min(max_faulty + 1) {
+        return None;
+    }
+    answers.sort_unstable_by(|a, b| b.cmp(a));
+    let may_have_logs = oldest.iter().filter(|&&it| it != Some(Height(0))).count();
+    let start = answers.get(max_faulty.min(may_have_logs.saturating_sub(1)));
+    Some(Height(start.map_or(0, |start| start.saturating_sub(1))))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_faulty_member_cannot_have_a_batch_skipped_that_another_may_hold() {
+        for row @ (oldest, expected) in [
+            ([Some(400), Some(500), Some(u64::MAX)], Some(499)),
+            ([Some(400), Some(500), Some(1)], Some(399)),
+            ([Some(1), None, Some(u64::MAX)], Some(0)),
+            ([Some(0), None, Some(u64::MAX)], Some(0)),
+            ([None, None, Some(u64::MAX)], None),
+            ([Some(0), Some(0), Some(500)], Some(499)),
+            ([Some(0), Some(0), Some(0)], Some(0)),
+        ] {
+            let oldest = oldest.map(|it| it.map(Height));
+            assert_eq!(let_go(&oldest, 1), expected.map(Height), "{row:?}");
+        }
+    }
+}

@@ -1,0 +1,51 @@
+//! Which settled batches a follower may skip or prune (X13).
+
+use std::convert::Infallible;
+
+use larkspur_archive::{Custody, Unneeded};
+use larkspur_chain::Kept;
+use larkspur_proof::Height;
+use tokio::sync::watch;
+
+use crate::{config::Upstream, shared::Shared};
+
+impl Shared {
+    fn custody(&self) -> Custody {
+        let archives = self.config.read_archive.iter().chain(&self.config.archive);
+        Custody::new(&self.config.committee, archives.cloned().collect(), 1)
+    }
+
+    /// Where an empty log begins that needs nothing before `settled`. `None` if it cannot tell yet.
+    pub(crate) async fn latest_start(&self, settled: Height) -> Option<Height> {
+        // Only members are bound to hold what is not kept, so its own sources may lack that.
+        if self.config.upstream != Upstream::Members {
+            return Some(settled);
+        }
+        if let Some(start) = Kept::at_start(&self.config.committee).start(settled) {
+            return Some(start);
+        }
+        // The members that it knows of may all have left.
+        _ = self.client.refresh_committees().await;
+        let start = self.custody().check(self.known().newest(), None).await.start(settled);
+        if start.is_none() {
+            tracing::warn!("cannot start until more members say which batches they hold");
+        }
+        start
+    }
+
+    /// Prunes what is `unneeded`, as far as it is kept elsewhere.
+    pub(crate) async fn prune(&self, unneeded: &watch::Sender<Unneeded>) -> Infallible {
+        let (mut custody, mut changes) = (self.custody(), unneeded.subscribe());
+        loop {
+            // It fails only without a sender.
+            _ = changes.changed().await;
+            let mut unneeded = *changes.borrow_and_update();
+            // With an archive of its own, the gate waits until each chunk has been read back (X4).
+            if self.config.retention.is_some() && self.archiving.is_none() {
+                let kept = custody.check(self.known().newest(), None).await;
+                unneeded.settled = kept.of_settled(unneeded.settled);
+            }
+            self.pruning.release(unneeded);
+        }
+    }
+}
