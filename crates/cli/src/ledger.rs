@@ -9,7 +9,7 @@ use std::{
 use anyhow::Context;
 use larkspur_api::server::Tls;
 use larkspur_archive::Access;
-use larkspur_ledger::{Config, Directories, DiskError, Pruning, Service, ServiceError};
+use larkspur_ledger::{Config, Directories, DiskError, Pruning, Restored, Service, ServiceError};
 use larkspur_proof::Round;
 
 use crate::{
@@ -21,9 +21,9 @@ use crate::{
     follower::parse_retention,
 };
 
-/// The longest wait for witnesses after a start: time for members to start again after a power cut,
-/// and less than a client waits for an answer.
-const SIGNING_DELAY: Duration = Duration::from_secs(20);
+/// The longest wait for witnesses after a start, however long rounds are: time for members' machines to
+/// boot after a power cut.
+const SIGNING_DELAY: Duration = Duration::from_secs(300);
 /// A week, as only a transaction that expired within it can be proved dead.
 const RETENTION_SECONDS: u64 = 7 * 86_400;
 const MIN_FREE_DISK_MIB: u32 = 512;
@@ -71,9 +71,13 @@ struct Restore {
     /// Its second directory, on another disk
     #[arg(long, value_name = "DIR")]
     mirror: PathBuf,
-    /// A directory, or s3://BUCKET/PREFIX with keys in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY
-    #[arg(long, value_name = "URL")]
-    archive: String,
+    /// A directory, or s3://BUCKET/PREFIX with keys in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY.
+    /// Repeat it to name more
+    #[arg(long, value_name = "URL", required = true)]
+    archive: Vec<String>,
+    /// How many of the archives must have a batch before it is pruned
+    #[arg(long, value_name = "N", default_value = "1")]
+    archive_copies: NonZero<usize>,
     /// Keep only the batches of this long
     #[arg(long, value_name = "SECONDS", default_value_t = RETENTION_SECONDS, value_parser = parse_retention)]
     retention_seconds: u64,
@@ -154,7 +158,9 @@ pub async fn run(args: Args, output: Output) -> Result {
 
 async fn restore(args: Restore, output: Output) -> Result {
     let committee = args.committee.load()?;
-    let archive = archive::open(&args.archive, Access::Read, committee.clone().into())?;
+    check_archives(&args.archive, args.archive_copies)?;
+    let open = |url: &String| archive::open(url, Access::Read, committee.clone().into());
+    let archives = args.archive.iter().map(open).collect::<Result<Vec<_>>>()?;
     let config = Config {
         committee,
         key: larkspur_ledger::load_key(&args.key)?,
@@ -166,22 +172,36 @@ async fn restore(args: Restore, output: Output) -> Result {
         min_free_disk_bytes: u64::from(MIN_FREE_DISK_MIB) << 20,
         tls: None,
     };
-    let restored = Service::restore(config, &archive, args.retention_seconds).await;
+    let pruning =
+        Pruning { copies: args.archive_copies, retention_seconds: args.retention_seconds };
+    let restored = Service::restore(config, &archives, pruning).await;
     let advice =
         "correct this and run it again, or name another archive: it goes on from where it is";
-    let (height, round) = restored.map_err(|error| advised(error, advice))?;
-    let text = format!(
-        "Restored up to batch {height} and round {round}. Start the ledger while the members run."
-    );
-    output.print(&serde_json::json!({ "height": height.0, "round": round.0 }), text)
+    let Restored { height, round, archive_height } =
+        restored.map_err(|error| advised(error, advice))?;
+    let mut text = format!("Restored up to batch {height} and round {round}.");
+    if height < archive_height {
+        text += &format!(
+            " That is short of the archive's batch {archive_height}, as the archive lacks round {}. \
+             The running ledger takes that from the members, and those batches from the archive.",
+            round.next()
+        );
+    }
+    text += " Start the ledger with --archive while the members run.";
+    let json = serde_json::json!({ "height": height.0, "round": round.0, "archive_height": archive_height.0 });
+    output.print(&json, text)
 }
 
-async fn serve(committee: &CommitteeArg, args: Serve) -> Result {
-    if args.archive_copies.get() > args.archive.len().max(1) {
+fn check_archives(urls: &[String], copies: NonZero<usize>) -> Result {
+    if copies.get() > urls.len().max(1) {
         return Err(anyhow::anyhow!("--archive-copies is more than the number of archives"))
             .advise("repeat --archive");
     }
-    larkspur_archive::Location::require_distinct(&args.archive).advise("check each --archive")?;
+    larkspur_archive::Location::require_distinct(urls).advise("check each --archive")
+}
+
+async fn serve(committee: &CommitteeArg, args: Serve) -> Result {
+    check_archives(&args.archive, args.archive_copies)?;
     let tls_files = args.tls_certificate.zip(args.tls_key);
     let tls = tls_files.map(|(chain, key)| Tls::from_pem_files(&chain, &key)).transpose()?;
     reload_tls_on_hangup(tls.clone())?;

@@ -27,9 +27,10 @@ use tonic::{Request, Streaming};
 
 use crate::{
     SEEN_ROUND_HEADER,
+    draft::Draft,
     excerpt::{Excerpt, Wanted},
     seats::{Seat, Seats},
-    witness::{Challenge, Memory, Seen, optional},
+    witness::{Challenge, Kept, Memory, Seen, optional},
 };
 
 /// The most batches in one post. Each costs the ledger a certificate's check, however small it is.
@@ -71,6 +72,8 @@ pub struct Posted {
 pub(crate) struct Witnessed {
     /// The newest that the ledger has signed, verified.
     pub(crate) newest: Seen,
+    /// What it has written since, verified.
+    pub(crate) draft: Option<Draft>,
     /// Whether the ledger disowns what was shown.
     pub(crate) disowned: bool,
     /// The last posted header. Its certificate is not verified.
@@ -210,7 +213,7 @@ impl StandIn {
         offer: &Excerpt,
         wait: bool,
     ) -> Result<Result<Witnessed, Wanted>, Refusal> {
-        let seen = self.memory.seen();
+        let Kept { seen, draft } = self.memory.kept();
         // A ledger that was not reached may be catching up, and must then learn how far the log is.
         let ahead = newest.filter(|newest| !wait || newest.header.round() > seen.number());
         let certified_header = ahead.map(Codec::to_bytes).unwrap_or_default().into();
@@ -221,8 +224,10 @@ impl StandIn {
             wait,
             wanted: Some(self.memory.backup().wanted(absorbed).into()),
             excerpt: (!offer.is_empty()).then(|| offer.encode()),
+            draft: draft.as_ref().map(Codec::to_bytes).unwrap_or_default().into(),
+            keeps_drafts: true,
         };
-        let v1::WitnessResponse { newest, disowned, posted_header, excerpt, wanted } =
+        let v1::WitnessResponse { newest, disowned, posted_header, excerpt, wanted, draft } =
             answer(self.call_witness(request)).await?;
         if let Some(wanted) = wanted {
             return Ok(Err(wanted.into()));
@@ -232,7 +237,9 @@ impl StandIn {
             let newest = Seen::decode(newest.unwrap_or_default())?;
             newest.verify(&committee)?;
             let excerpt = Excerpt::verified(excerpt.unwrap_or_default(), &committee)?;
-            Ok(Ok(Witnessed { newest, disowned, posted: optional(posted_header)?, excerpt }))
+            let draft = optional::<Draft>(draft)?;
+            draft.iter().try_for_each(|draft| draft.verify(&committee))?;
+            Ok(Ok(Witnessed { newest, draft, disowned, posted: optional(posted_header)?, excerpt }))
         })
         .await
     }

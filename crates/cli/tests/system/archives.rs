@@ -1,7 +1,6 @@
 //! Members and the ledger prune by an archive, read from it, and are restored from it.
 
 use std::{
-    cmp::Reverse,
     fs,
     path::{Path, PathBuf},
     time::Duration,
@@ -10,7 +9,7 @@ use std::{
 use larkspur_archive::{Chunk, Object};
 use larkspur_client::{Code, Fate, Inclusion, Key};
 use larkspur_harness::{cluster::Options, faults::Action, layout::Setting};
-use larkspur_proof::{Height, MemberId, MemberSet, Preconfirmation, RoundHeader, SecretKey};
+use larkspur_proof::{Height, MemberId, MemberSet, Preconfirmation, SecretKey};
 
 use crate::{
     followers::start_follower,
@@ -89,17 +88,6 @@ async fn members_prune_only_what_the_archive_has_and_catch_up_from_it_without_th
     stage.finish().await;
 }
 
-/// The newest round that f+1 members have. Every quorum has one of those, so a restored ledger must
-/// never sign it again (G22f). Nothing can restore a later one, unless its holder calls in time.
-async fn newest_witnessed(stage: &Stage) -> RoundHeader {
-    let mut rounds = Vec::new();
-    for member in stage.everyone().iter() {
-        rounds.push(stage.status(member).await.final_round.unwrap().header);
-    }
-    rounds.sort_by_key(|it| Reverse(it.round));
-    rounds.swap_remove(stage.cluster.committee().max_faulty())
-}
-
 /// The ledger still proves it by its position, and never says that it is absent.
 async fn assert_pruned_and_not_denied(stage: &Stage, old: &Preconfirmation) {
     let (client, transaction) = (&stage.client, old.transaction.as_ref().unwrap());
@@ -172,6 +160,7 @@ async fn the_ledger_prunes_by_the_archive_and_is_restored_from_it_with_any_backu
     {
     }
     until_pruned(&stage, 0..4, first).await;
+    let mut before = stage.round().await;
     ledger.kill().await.unwrap();
 
     restore(&mut stage, "backup").await;
@@ -183,16 +172,12 @@ async fn the_ledger_prunes_by_the_archive_and_is_restored_from_it_with_any_backu
         let (code, lines) = larkspur(&dir, &command).await;
         assert!(code == 0 && lines[0]["height"].as_u64() > Some(first.0), "{lines:?}");
         assert!(directories.iter().all(|it| it.join("catching-up").exists()));
-        let before = newest_witnessed(&stage).await;
         start_ledger(&mut stage).await;
         let mut rounds = stage.client.rounds(before.round);
         let again = within("it serves its rounds", futures::StreamExt::next(&mut rounds)).await;
         assert_eq!(again.unwrap().round.header, before);
-        let settles_more = |it: &RoundHeader| it.settled_height > before.settled_height;
-        let later = stage.round_once("it settles more", settles_more).await.round;
-        // It may close two rounds at once. If it lost its disks before any member had the first, a
-        // client could show it the second, and it would wait for an operator (G22f).
-        until("members have that round", async || newest_witnessed(&stage).await.round >= later)
+        before = stage
+            .round_once("it settles more", |it| it.settled_height > before.settled_height)
             .await;
     }
     stage.finish().await;

@@ -56,7 +56,12 @@ impl Stores {
 
     /// The highest run of batches that await repair in either store. Does not block.
     pub(crate) fn wanted(&self, max_batches: u8) -> Option<(Height, u8)> {
-        let wanted = |copy: &StoreCopy| copy.repairer.wanted(Height(u64::MAX), max_batches);
+        self.wanted_below(Height(u64::MAX), max_batches)
+    }
+
+    /// The same, among the batches below this height.
+    pub(crate) fn wanted_below(&self, below: Height, max_batches: u8) -> Option<(Height, u8)> {
+        let wanted = |copy: &StoreCopy| copy.repairer.wanted(below, max_batches);
         self.0.iter().filter_map(wanted).max_by_key(|&(first, count)| first.plus(count.into()))
     }
 

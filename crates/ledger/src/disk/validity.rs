@@ -12,7 +12,7 @@ use larkspur_store::DirectoryRole;
 
 use super::{
     At, Directories, DiskError, STORE,
-    label::{self, Kind, Label, LedgerId},
+    label::{self, Kind, LABEL_BYTES, Label, LedgerId},
     last_copy,
     mirror::Mirror,
     target,
@@ -43,8 +43,12 @@ pub(crate) fn create_old_copy(dirs: &Directories, key: &PublicKey) -> Result<(),
     for dir in dirs.both() {
         // An interrupted call may have left these.
         let has_no_batches = fs::read_dir(dir.join(STORE)).is_ok_and(|mut it| it.next().is_none());
+        let has_no_label = |name: &str| {
+            Kind::ALL.iter().any(|kind| kind.name() == name)
+                && fs::metadata(dir.join(name)).is_ok_and(|it| it.len() < LABEL_BYTES as u64)
+        };
         if !has_only(dir, |it| {
-            it.starts_with(target::FILE_NAME) || (it == STORE && has_no_batches)
+            it.starts_with(target::FILE_NAME) || has_no_label(it) || (it == STORE && has_no_batches)
         })? {
             // It is a backup, and the directories that it replaces are lost.
             return last_copy::mark_others_lost(dirs);

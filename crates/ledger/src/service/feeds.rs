@@ -13,7 +13,7 @@ use larkspur_api::{
 use larkspur_logserver::ledger::{Item, Start};
 use larkspur_proof::{CertifiedHeader, FinalRound, Height, Inbox, Round, codec::Codec};
 
-use super::{Ledger, writer::Tip};
+use super::{Ledger, release::end_of, writer::Tip};
 
 /// Batches are read in chunks of about this size, to reduce hand-offs between threads.
 const CHUNK_BYTES: usize = 1 << 20;
@@ -40,6 +40,7 @@ impl Ledger {
         let (party, start) = (connection.party, (self.clone(), connection, from.max(Round(1))));
         let rounds = stream::try_unfold(start, move |(ledger, connection, round)| async move {
             ledger.tip_when(|tip| tip.round() >= round).await?;
+            ledger.until_released(end_of(round)).await?;
             let payer = connection.clone();
             let read = move |ledger: &Self| {
                 let inbox = ledger.rounds.inbox(round)?;
@@ -72,6 +73,7 @@ impl Ledger {
         let chunks = stream::try_unfold(start, move |(ledger, connection, cursor)| async move {
             let (tip, payer) =
                 (ledger.tip_when(|tip| cursor.has_news(tip)).await?, connection.clone());
+            ledger.until_released(end_of(tip.round())).await?;
             let (chunk, cursor) = match cursor.next {
                 Start::Height(height)
                     if cursor.round == tip.round() && ledger.is_pruned(height) =>
@@ -91,15 +93,16 @@ impl Ledger {
 
     /// The encodings of as many of `count` batches as are settled now. A member also gets those that
     /// are only posted, as it must catch up with them before it votes (R5).
-    pub(super) fn read_range(
+    pub(super) async fn read_range(
         self: &Arc<Self>,
         connection: Connection,
         from: Height,
         count: u32,
     ) -> Result<impl Stream<Item = Result<Bytes, Refusal>> + use<>, Refusal> {
+        let tip = self.tip.borrow().clone();
         let last = match connection.party {
-            Party::Member(_) => self.tip.borrow().posted.height,
-            _ => self.tip.borrow().settled_height(),
+            Party::Member(_) => tip.posted.height,
+            _ => self.until_released(end_of(tip.round())).await.map(|()| tip.settled_height())?,
         };
         let end = from.plus(count.into()).min(last.next());
         let (party, start) = (connection.party, (self.clone(), connection, from.max(Height(1))));

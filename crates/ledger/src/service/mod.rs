@@ -5,17 +5,21 @@ mod assignments;
 mod capacity;
 mod clock;
 mod feeds;
+mod from_archives;
 mod grpc;
 mod http;
 mod inbox_shares;
 mod inclusion;
 mod json;
 mod posting;
+mod progress;
 mod pruning;
 mod reads;
 mod recent_slots;
+mod release;
 mod restore;
 mod rollback;
+mod telling;
 mod witnesses;
 mod writer;
 
@@ -31,23 +35,26 @@ use larkspur_api::{
     server::{self, Connection, Tls},
 };
 use larkspur_archive::Archives;
-use larkspur_proof::{Committee, Committees, Height, Round, SecretKey};
+use larkspur_proof::{Committee, Committees, Height, Inbox, Round, SecretKey};
 use tokio::{
     net::TcpListener,
-    sync::{mpsc, oneshot, watch},
+    sync::{Semaphore, mpsc, oneshot, watch},
     task::{JoinError, spawn_blocking},
     time::{Instant, MissedTickBehavior, interval_at, sleep},
 };
 use tower_http::cors::CorsLayer;
 
 pub use self::pruning::Pruning;
+pub use self::restore::Restored;
 pub use self::rollback::{SEEN_RECEIPT_HEADER, SEEN_ROUND_HEADER};
+pub use self::witnesses::Waits;
 use self::{
     admin::Metrics,
     assignments::Assignments,
     capacity::Capacity,
     clock::Reading,
     recent_slots::RecentSlots,
+    release::Release,
     witnesses::Witnesses,
     writer::{Command, Tip, Writer},
 };
@@ -140,18 +147,20 @@ impl Service {
         let committee = state.committees().newest().clone();
         let on_schedule_ms = rounds.last_on_schedule_ms(committee.parameters(), round_length)?;
         let witnesses = Witnesses::new(&committee, round_length, signing_delay);
-        if let Some((slot, id)) = state.newest_slot() {
-            witnesses.publish(slot, id);
-        }
-        let mut writer = Writer::new(state, disk, key.clone(), round_length, min_free_disk_bytes)?;
-        if let Some(receipt) = writer.resume_catch_up(disowned_through)?.and_then(|it| it.receipt) {
-            witnesses.publish(receipt.position, receipt.id);
+        let release = Release::new(&committee, signing_delay);
+        let released = release.subscribe();
+        let mut writer =
+            Writer::new(state, disk, key.clone(), round_length, min_free_disk_bytes, released)?;
+        if let Some(target) = writer.resume_catch_up(disowned_through)? {
+            release.raise(target.next_slot());
         }
         let (sender, commands) = mpsc::channel(writer::QUEUE_LEN);
         let options = capacity::server_options(writer.committees(), tls);
         let ledger = Ledger {
             capacity: Capacity::new(),
             witnesses,
+            release,
+            held_bytes: Semaphore::new(Inbox::MAX_BYTES).into(),
             committees: writer.committees(),
             key,
             round_length,
@@ -201,6 +210,13 @@ impl Service {
         self
     }
 
+    /// Waits for members for this long, in the place of the defaults.
+    #[must_use]
+    pub fn with_waits(mut self, waits: Waits) -> Self {
+        Arc::get_mut(&mut self.ledger).expect("nothing serves yet").witnesses.waits = waits;
+        self
+    }
+
     /// The most connections that it keeps open, from the public and from members.
     pub fn max_connections(&self) -> usize {
         let reserved = self.options.members.as_ref().map_or(0, |it| it.limits.connections);
@@ -220,7 +236,10 @@ impl Service {
         let stopped = async {
             tokio::select! {
                 () = stop => drop(ledger.commands.send(Command::Stop).await),
-                _ = join(ledger.adopt_after_wait(), ledger.close_rounds(on_schedule_ms)) => {}
+                _ = join(ledger.report_witnesses(), ledger.close_rounds(on_schedule_ms)) => {}
+                _ = ledger.release_without_quorum() => {}
+                () = ledger.watch_catch_up() => {}
+                () = ledger.take_from_archives().boxed() => {}
                 () = ledger.prune(pruning) => {}
                 () = ledger.tick_while_in_doubt() => {}
                 () = ledger.commands.closed() => {}
@@ -249,6 +268,9 @@ struct Ledger {
     key: SecretKey,
     round_length: Duration,
     witnesses: Witnesses,
+    release: Release,
+    /// Room for forced transactions that are kept through the wait after a start (G22b).
+    held_bytes: Arc<Semaphore>,
     disowned_through: Round,
     min_free_disk_bytes: u64,
     batches: Batches,
@@ -335,19 +357,6 @@ impl Ledger {
             waited = wait => waited,
             true = tip.wait_for(|tip| tip.wanted.is_some()).map(|found| found.is_ok()) => Ok(()),
         }
-    }
-
-    async fn adopt_after_wait(&self) {
-        self.witnesses.until_started().await;
-        _ = self.commands.send(Command::Adopt).await;
-        // What retired members have posted again may lead to their successors, who have seen more.
-        let mut heard = None;
-        while heard != Some(self.committee().epoch()) {
-            heard = Some(self.witnesses.until_quorum_has_called().await);
-            self.until_posted_again().await;
-            self.witnesses.seat(&self.committee());
-        }
-        _ = self.commands.send(Command::QuorumHeard).await;
     }
 
     /// That an old copy `lacks` something must wait for witnesses (G22b).

@@ -9,10 +9,10 @@ use larkspur_logserver::ledger::{
 };
 use larkspur_proof::{Height, Inbox, Round};
 
-use super::Ledger;
+use super::{Ledger, release::end_of};
 
 impl Ledger {
-    /// It does not wait for witnesses (G22b).
+    /// It does not wait for witnesses (G22b), and its round may not be released (G22h).
     pub(super) fn current_status(&self) -> Status {
         let tip = self.tip.borrow().clone();
         Status {
@@ -28,7 +28,11 @@ impl Ledger {
 impl SettledLog for Ledger {
     async fn status(&self) -> Result<Status, Refusal> {
         self.wait_for_start_delay().await?;
-        Ok(self.current_status())
+        let status = self.current_status();
+        if let Some(round) = &status.final_round {
+            self.until_released(end_of(round.header.round)).await?;
+        }
+        Ok(status)
     }
 
     async fn is_final(&self, round: Round) -> Result<bool, Refusal> {
@@ -57,6 +61,7 @@ impl SettledLog for Ledger {
         let round = self.tip.borrow().final_round.clone();
         let round = round.filter(|it| first <= it.header.settled_height);
         let round = round.ok_or_else(|| not_settled(first))?;
+        self.until_released(end_of(round.header.round)).await?;
         let prove = move |ledger: &Self| {
             let settled = heights.into_iter().take_while(|&it| it <= round.header.settled_height);
             let path = |it| ledger.batches.header_path(&ledger.batches.header(it)?, &round.header);

@@ -1,8 +1,13 @@
-//! The slots of the open round and of the one before, from which members fill their backups (G22e).
+//! The slots of the newest rounds, from which members fill their backups (G22e).
 
-use std::sync::{Mutex, MutexGuard};
+use std::{
+    collections::VecDeque,
+    sync::{Mutex, MutexGuard},
+};
 
-use larkspur_proof::{Digest, NetworkId, Position, Round, RoundHeader, SecretKey, Transaction};
+use larkspur_proof::{
+    Digest, NetworkId, Position, Round, RoundHeader, SecretKey, Transaction, TxId,
+};
 
 use crate::excerpt::{Excerpt, SignedSlots, chain};
 
@@ -26,8 +31,9 @@ impl RoundSlots {
     }
 }
 
-/// The last final round, and then the open one. Only the writer changes them, ahead of its syncs.
-pub(super) struct RecentSlots(Mutex<[RoundSlots; 2]>);
+/// Any rounds that are not released (G22h), the last that has closed, and then the open one.
+/// Only the writer changes them, ahead of its syncs.
+pub(super) struct RecentSlots(Mutex<VecDeque<RoundSlots>>);
 
 impl RecentSlots {
     /// `closed` are the transactions of the `last` final round.
@@ -40,21 +46,42 @@ impl RecentSlots {
             (it.round, it.parent, it.digest())
         });
         let closed = RoundSlots::new(round, parent, closed);
-        Self(Mutex::new([closed, RoundSlots::new(round.next(), digest, open)]))
+        Self(Mutex::new([closed, RoundSlots::new(round.next(), digest, open)].into()))
     }
 
     pub(super) fn push(&self, transaction: Transaction) {
-        self.lock()[1].push(transaction);
+        self.lock().back_mut().expect("a round is open").push(transaction);
     }
 
-    pub(super) fn close(&self, round: &RoundHeader) {
-        let [closed, open] = &mut *self.lock();
-        *closed = std::mem::replace(open, RoundSlots::new(round.round.next(), round.digest(), &[]));
+    /// Opens the round after `closed`, and forgets those before both that and `unreleased`.
+    pub(super) fn close(&self, closed: &RoundHeader, unreleased: Round) {
+        let mut rounds = self.lock();
+        rounds.retain(|it| it.round >= unreleased.min(closed.round));
+        rounds.push_back(RoundSlots::new(closed.round.next(), closed.digest(), &[]));
     }
 
-    /// The [`chain`] before this slot of the open round, if all earlier slots are given.
-    pub(super) fn digest_before(&self, offset: u32) -> Option<Digest> {
-        self.lock()[1].digests.get(offset as usize).copied()
+    /// The [`chain`] before this slot, if its round is here and has all earlier slots.
+    pub(super) fn digest_before(&self, slot: Position) -> Option<Digest> {
+        let rounds = self.lock();
+        rounds.iter().find(|it| it.round == slot.round)?.digests.get(slot.offset as usize).copied()
+    }
+
+    pub(super) fn id_at(&self, slot: Position) -> Option<TxId> {
+        let rounds = self.lock();
+        let slots = rounds.iter().find(|it| it.round == slot.round)?;
+        slots.transactions.get(slot.offset as usize).map(|it| *it.id())
+    }
+
+    /// How far a backup reaches, up to `limit`, if it wants the slots from `wanted` on. One that wants
+    /// none is full, and is not waited for.
+    pub(super) fn backed_up(&self, wanted: Option<Position>, limit: Position) -> Position {
+        let Some(wanted) = wanted else { return limit };
+        let lacking = |slots: &RoundSlots| {
+            let first = wanted.max(Position { round: slots.round, offset: 0 });
+            let is_given = (first.offset as usize) < slots.transactions.len();
+            (first.round == slots.round && is_given).then_some(first)
+        };
+        self.lock().iter().find_map(lacking).map_or(limit, |first| first.min(limit))
     }
 
     /// Signs the first slots that it has from `from` on. Those before `end` must be synced.
@@ -83,7 +110,7 @@ impl RecentSlots {
         found.into_iter().map(sign).collect()
     }
 
-    fn lock(&self) -> MutexGuard<'_, [RoundSlots; 2]> {
+    fn lock(&self) -> MutexGuard<'_, VecDeque<RoundSlots>> {
         self.0.lock().expect("nothing panics while the lock is held")
     }
 }

@@ -1,59 +1,88 @@
 //! Restoring from an archive (G29). It feeds the catch-up of an old copy (G22f), as members would.
 
-use std::sync::Arc;
-
-use futures::{StreamExt, TryStreamExt};
+use futures::{StreamExt, TryStreamExt, future::try_join_all};
 use larkspur_api::Refusal;
-use larkspur_archive::{Archive, Chunk, Fault, Head, PruningGate};
+use larkspur_archive::{Archive, Chunk, Fault, Head};
 use larkspur_proof::{Batch, Height, Round};
 use tokio::task::spawn_blocking;
 
-use super::{Config, Ledger, Service, ServiceError, writer::Command};
+use super::{
+    Config, Ledger, Pruning, Service, ServiceError,
+    writer::{Command, Offer},
+};
 use crate::{disk::create_old_copy, excerpt::Excerpt};
 
+/// How far a restore has come.
+#[derive(Clone, Copy, Debug)]
+pub struct Restored {
+    /// The directories' last batch.
+    pub height: Height,
+    /// Their last round.
+    pub round: Round,
+    /// The archives' last batch. It is beyond `height` if they lack the round after `round`.
+    pub archive_height: Height,
+}
+
 impl Service {
-    /// Brings old or empty directories up to the archive's head, and prunes as it goes. Returns their
-    /// last height and round. They stay marked as an old copy, so a ledger that is started on them signs
-    /// nothing until a quorum of members has called. It may be interrupted, and called again.
+    /// Brings old or empty directories as far as the archives reach, of which there must be one, and prunes
+    /// as it goes. They stay marked as an old copy, so a ledger that is started on them signs nothing until
+    /// a quorum of members has called. It may be interrupted, and called again.
     pub async fn restore(
         config: Config,
-        archive: &Archive,
-        retention_seconds: u64,
-    ) -> Result<(Height, Round), ServiceError> {
+        archives: &[Archive],
+        pruning: Pruning,
+    ) -> Result<Restored, ServiceError> {
         if config.committee.file().ledger.key() != Some(config.key.public()) {
             return Err(ServiceError::WrongKey);
         }
-        let head = archive.head().await.map_err(ServiceError::Archive)?;
+        let heads = try_join_all(archives.iter().map(Archive::head))
+            .await
+            .map_err(ServiceError::Archive)?;
+        let archive_height =
+            heads.iter().map(|it| it.certified.header.height).max().unwrap_or_default();
         let open = || {
             create_old_copy(&config.dirs, &config.key.public())?;
             let mut service = Self::open(config)?;
             service.writer.begin_catch_up()?;
             Ok::<_, ServiceError>(service)
         };
-        let Self { ledger, writer, commands, .. } = spawn_blocking(open).await??;
-        let (writer, gate) = (spawn_blocking(move || writer.run(commands)), ledger.gate());
+        let service = spawn_blocking(open).await??;
+        let Self { ledger, writer, commands, pruning, .. } =
+            service.with_archives(archives.iter().cloned().collect(), pruning);
+        let writer = spawn_blocking(move || writer.run(commands));
         let fed = tokio::select! {
-            fed = ledger.feed(archive, &head, &gate) => fed,
-            () = ledger.release_unneeded(&gate, retention_seconds) => Ok(()),
+            fed = ledger.feed_in_turns(archives, &heads) => fed,
+            () = ledger.prune(pruning) => Ok(()),
         };
         _ = ledger.commands.send(Command::Stop).await;
         writer.await??;
         let tip = ledger.tip.borrow().clone();
-        fed.map(|()| (tip.posted.height, tip.round()))
+        fed.map(|()| Restored { height: tip.posted.height, round: tip.round(), archive_height })
     }
 }
 
 impl Ledger {
-    async fn feed(
-        self: &Arc<Self>,
-        archive: &Archive,
-        head: &Head,
-        gate: &PruningGate,
+    /// Each archive goes on where the one before has stopped. It fails only if one that has more is faulty.
+    async fn feed_in_turns(
+        &self,
+        archives: &[Archive],
+        heads: &[Head],
     ) -> Result<(), ServiceError> {
-        // From its own oldest batch on, since it may prune only what the archive has too.
-        let ([first, second], mut round) =
-            (self.batches.stores.oldest(), self.tip.borrow().round());
-        let chunks = Chunk::of(first.min(second)).0..=Chunk::of(head.certified.header.height).0;
+        loop {
+            let (before, mut fed) = (self.tip.borrow().progress(), Ok(()));
+            for (archive, head) in archives.iter().zip(heads) {
+                fed = fed.and(self.feed(archive, head).await);
+            }
+            if self.tip.borrow().progress() == before {
+                return fed;
+            }
+        }
+    }
+
+    async fn feed(&self, archive: &Archive, head: &Head) -> Result<(), ServiceError> {
+        let tip = self.tip.borrow().clone();
+        let (next, mut round) = (tip.posted.height.next(), tip.round());
+        let chunks = Chunk::of(next).0..=Chunk::of(head.certified.header.height).0;
         let mut chunks = archive.verified_chunks(chunks.map(Chunk)).boxed();
         while let Some(batches) = chunks.try_next().await.map_err(ServiceError::Archive)? {
             let last = batches.last().expect("no chunk is empty").header().clone();
@@ -75,13 +104,12 @@ impl Ledger {
             if round < last.round() {
                 break;
             }
-            gate.confirm(&last);
         }
         Ok(())
     }
 
     async fn take(&self, excerpt: Excerpt, batches: Vec<Batch>) -> Result<(), Refusal> {
-        self.ask(|to| Command::Restore(excerpt, to)).await?;
+        self.ask(|to| Command::Restore(Offer { excerpt, drafted: None }, to)).await?;
         Ok(self.ask(|to| Command::Post(batches, to)).await?.map(drop)?)
     }
 }

@@ -16,9 +16,11 @@ use larkspur_proof::{FinalRound, ForcedReceipt, Round, RoundHeader, codec::Codec
 
 use super::{
     Ledger,
-    writer::{Command, Tip},
+    release::end_of,
+    witnesses::Call,
+    writer::{Command, Holder, Offer, Tip},
 };
-use crate::{excerpt::Excerpt, witness::Seen};
+use crate::{draft::Draft, excerpt::Excerpt, witness::Seen};
 
 /// The header in which a caller shows the newest [`FinalRound`] that it has, in base64.
 pub const SEEN_ROUND_HEADER: &str = "larkspur-seen-round";
@@ -75,7 +77,10 @@ impl Ledger {
         connection: &Connection,
         shown: FinalRound,
     ) -> Result<Shown, Refusal> {
-        if self.tip.borrow().final_round.as_ref() == Some(&shown) {
+        // Release (G22h): what is shown has left already, perhaps before this start.
+        let is_newest = self.tip.borrow().final_round.as_ref() == Some(&shown);
+        if is_newest {
+            self.release.raise(end_of(shown.header.round));
             return Ok(Shown::Known);
         }
         let (number, seen) =
@@ -89,7 +94,11 @@ impl Ledger {
             Ok(ledger.is_abandoned(&tip, &shown.header)?.then_some(Shown::Disowned))
         };
         let judge = || self.blocking(connection, judge.clone());
-        self.judge_or_catch_up(seen, judge, format!("round {number}")).await
+        let judged = self.judge_or_catch_up(seen, judge, format!("round {number}")).await?;
+        if judged == Shown::Known {
+            self.release.raise(end_of(number));
+        }
+        Ok(judged)
     }
 
     pub(super) async fn check_receipt(
@@ -120,10 +129,43 @@ impl Ledger {
         };
         let judged =
             self.judge_or_catch_up(seen, judge, format!("a receipt for slot {slot}")).await?;
-        if judged == Shown::Known {
-            self.witnesses.announce(slot, id);
+        // Members of version 0.2.0 get a receipt before it is released.
+        if judged == Shown::Known && !self.release.awaits_upgrade() {
+            self.release.raise(slot.plus(1));
         }
         Ok(judged)
+    }
+
+    /// Verifies a draft, and has the directory catch up with it if it must (G22f).
+    pub(super) async fn check_draft(
+        self: &Arc<Self>,
+        connection: &Connection,
+        holder: Holder,
+        draft: Draft,
+    ) -> Result<(), Refusal> {
+        let verify = |ledger: &Self| Ok(draft.verify(&ledger.committee()).map(|()| draft)?);
+        let draft = self.blocking(connection, verify).await?;
+        let is_decided = self.is_decided(&self.tip.borrow(), draft.last_round());
+        if draft.started_ns != self.witnesses.started_ns && !is_decided {
+            self.ask(|to| Command::Drafted(holder, Box::new(draft), to)).await?;
+        }
+        Ok(())
+    }
+
+    /// Whether the directory has gone on without a verified draft. That has promised nothing, so it is
+    /// disowned, and never stops the ledger (G22h). Call it only while the ledger is not catching up.
+    pub(super) async fn disowns_draft(
+        self: &Arc<Self>,
+        connection: &Connection,
+        draft: Option<&Draft>,
+    ) -> Result<bool, Refusal> {
+        let earlier = draft.filter(|it| it.started_ns != self.witnesses.started_ns);
+        let Some(&Draft { end, digest, .. }) = earlier else { return Ok(false) };
+        let lacks = move |ledger: &Self| {
+            let written = ledger.tip.borrow().written;
+            Ok(end > written || ledger.chain_before(end)? != Some(digest))
+        };
+        self.blocking(connection, lacks).await
     }
 
     /// What `judge` neither knows nor disowns is beyond the directory, or else contradicts it.
@@ -151,6 +193,7 @@ impl Ledger {
         self: &Arc<Self>,
         connection: &Connection,
         offered: v1::Excerpt,
+        call: &Call,
     ) -> Result<(), Refusal> {
         if self.tip.borrow().wanted.is_none() {
             return Ok(());
@@ -167,12 +210,13 @@ impl Ledger {
             Ok(Excerpt { rounds: kept, slots })
         };
         let excerpt = self.blocking(connection, check).await?;
-        self.ask(|to| Command::Restore(excerpt, to)).await
+        let drafted = call.draft.as_ref().map(|it| (call.seen.next_slot(), it.started_ns));
+        self.ask(|to| Command::Restore(Offer { excerpt, drafted }, to)).await
     }
 
     /// Abandoned copies (G22c): the committee has absorbed this directory's round of that number, or
     /// the operator has chosen this directory.
-    fn is_decided(&self, tip: &Tip, round: Round) -> bool {
+    pub(super) fn is_decided(&self, tip: &Tip, round: Round) -> bool {
         round <= tip.posted.round().max(self.disowned_through)
     }
 

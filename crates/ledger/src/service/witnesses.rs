@@ -1,60 +1,74 @@
-//! Waiting for witnesses (G22b): after a start, and before a receipt leaves. Each wait is bounded,
-//! because forcing must work while the committee is silent.
+//! Hearing witnesses, and waiting for them after a start (G22b). That wait is bounded, because forcing
+//! must work while the committee is silent.
 
 use std::{
     cmp::Reverse,
-    sync::{Arc, Mutex},
-    time::Duration,
+    sync::{Arc, Mutex, OnceLock},
+    time::{Duration, SystemTime},
 };
 
 use futures::FutureExt;
 use larkspur_api::{Refusal, fair_share::Party, server::Connection};
-use larkspur_proof::{
-    CertifiedHeader, Committee, ForcedReceipt, Height, MemberId, Position, Round, TxId,
-};
+use larkspur_proof::{CertifiedHeader, Committee, Height, MemberId, MemberSet, Position};
 use tokio::{
     sync::watch,
     time::{Instant, sleep_until, timeout, timeout_at},
 };
 
-use super::{LONGEST_CATCH_UP_WAIT, Ledger, clock::Reading, rollback::Shown, writer::Command};
+use super::{
+    LONGEST_CATCH_UP_WAIT, Ledger,
+    clock::Reading,
+    rollback::Shown,
+    writer::{Command, Turnout},
+};
 use crate::{
-    excerpt::{Excerpt, SignedSlots, Wanted},
+    draft::Draft,
+    excerpt::Wanted,
     witness::{Caller, Challenge, Seen},
 };
 
 /// Witnesses try to reach the ledger every 250 ms, so this leaves time for a distant one to connect.
 const SHORTEST_START_DELAY: Duration = Duration::from_secs(2);
-/// A round trip to a distant member, its pause and its sync.
-const LONGEST_RECEIPT_DELAY: Duration = Duration::from_millis(500);
-/// How long a witness's call waits for something new.
-const LONGEST_HOLD: Duration = Duration::from_secs(1);
-/// A receipt's wait is made of this many, so that a pause of the ledger uses up only one.
-const RECEIPT_DELAY_STEPS: u32 = 8;
-/// A member that has not called for this long when a receipt's wait runs out is no longer waited for.
-const PRESENCE: Duration = Duration::from_secs(2);
-/// Runs of slots in one answer. At 70 ms a round trip that is 5 MB/s, and G10 allows 2.9 on average.
-const RUNS_IN_AN_ANSWER: usize = 4;
-const EVERY_SLOT: Position = Position { round: Round(u64::MAX), offset: u32::MAX };
+/// Only a quorum that vouches cuts the wait shorter than this, which lets members start after a power cut.
+const HURRIED_START_DELAY: Duration = Duration::from_secs(20);
 const NO_PANIC: &str = "nothing panics while the lock is held";
 
-/// A member that has called since the start.
-#[derive(Clone, Copy)]
-struct Heard {
-    at: Instant,
-    /// It has synced a round or receipt that covers the slots before this one.
-    next_slot: Position,
-    /// Silence alone does not end this, as the ledger itself may have been paused.
-    is_present: bool,
+/// The longest waits for members, apart from that after a start.
+#[derive(Clone, Copy, Debug)]
+pub struct Waits {
+    /// For a quorum to sync a round or a receipt (G22h). Short rounds shorten it.
+    pub release: Duration,
+    /// For the members beyond a quorum to call, before a catch-up ends (G22f).
+    pub all_members: Duration,
 }
 
-#[derive(Clone, Copy, Default)]
+/// Together they are less than a client waits for an answer.
+impl Default for Waits {
+    fn default() -> Self {
+        Self { release: Duration::from_secs(5), all_members: Duration::from_secs(15) }
+    }
+}
+
+/// What a witness shows, and asks for.
+pub(super) struct Call {
+    pub(super) seen: Seen,
+    pub(super) draft: Option<Draft>,
+    pub(super) keeps_drafts: bool,
+    pub(super) header: Option<CertifiedHeader>,
+    pub(super) wanted: Option<Wanted>,
+    /// The answer may wait for news.
+    pub(super) waits: bool,
+}
+
+#[derive(Clone, Copy)]
 struct Start {
+    /// When the wait ends if no quorum vouches.
+    deadline: Instant,
     /// The epoch whose members are counted, and their quorum (G26).
     epoch: u64,
     quorum: usize,
     /// The members that have called.
-    calling: usize,
+    called: MemberSet,
     /// The members whose first call showed a complete memory, and nothing that the directory lacks
     /// and will not take back (G22f).
     vouching: usize,
@@ -66,55 +80,61 @@ struct Start {
 
 pub(super) struct Witnesses {
     pub(super) challenge: Challenge,
-    earliest_start: Instant,
-    latest_start: Instant,
-    receipt_delay: Duration,
+    /// See [`Draft::started_ns`].
+    pub(super) started_ns: u64,
+    pub(super) waits: Waits,
+    began: Instant,
+    round_length: Duration,
+    signing_delay: Duration,
+    /// How long the wait took, once it is over.
+    waited: OnceLock<Duration>,
     start: watch::Sender<Start>,
-    /// By member number.
-    heard: Mutex<Vec<Option<Heard>>>,
     /// By member number: the least by which its tokens have been behind the wall clock, during the wait.
     clock_leads_ms: Mutex<Vec<Option<u64>>>,
-    /// The highest slot whose receipt may have left, before the start or since.
-    newest_slot: watch::Sender<Option<(Position, TxId)>>,
-    /// The same, without those that still wait for members. Nobody else is told of them, because a
-    /// receipt whose transaction no member holds keeps an old copy from catching up (G22f).
-    public_slot: watch::Sender<Option<(Position, TxId)>>,
-    /// Receipts for the slots before this one may leave.
-    witnessed: watch::Sender<Position>,
 }
 
 impl Witnesses {
-    pub(super) fn new(committee: &Committee, round: Duration, signing_delay: Duration) -> Self {
-        let now = Instant::now();
+    pub(super) fn new(
+        committee: &Committee,
+        round_length: Duration,
+        signing_delay: Duration,
+    ) -> Self {
+        let began = Instant::now();
         Self {
             challenge: Challenge::random(),
-            earliest_start: now + SHORTEST_START_DELAY.min(round / 2).min(signing_delay),
-            latest_start: now + signing_delay,
-            receipt_delay: LONGEST_RECEIPT_DELAY.min(round / 8),
+            started_ns: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as u64,
+            waits: Waits::default(),
+            began,
+            round_length,
+            signing_delay,
+            waited: OnceLock::new(),
             start: watch::Sender::new(Start {
+                deadline: began + signing_delay,
                 epoch: committee.epoch(),
                 quorum: committee.quorum(),
-                ..Start::default()
+                called: MemberSet::default(),
+                vouching: 0,
+                is_doubted: false,
+                certified: Height(0),
             }),
-            heard: Mutex::new(vec![None; committee.size()]),
             clock_leads_ms: Mutex::new(vec![None; committee.size()]),
-            newest_slot: watch::Sender::default(),
-            public_slot: watch::Sender::default(),
-            witnessed: watch::Sender::default(),
         }
     }
 
-    /// Counts only this committee's members from now on, unless a later one has taken over.
-    pub(super) fn seat(&self, committee: &Committee) {
-        let mut heard = self.heard.lock().expect(NO_PANIC);
+    fn seat(&self, committee: &Committee) {
         let mut leads = self.clock_leads_ms.lock().expect(NO_PANIC);
         if self.start.borrow().epoch < committee.epoch() {
-            (*heard, *leads) = (vec![None; committee.size()], vec![None; committee.size()]);
+            *leads = vec![None; committee.size()];
             self.start.send_modify(|start| {
                 (start.epoch, start.quorum) = (committee.epoch(), committee.quorum());
-                (start.calling, start.vouching) = (0, 0);
+                (start.called, start.vouching) = Default::default();
             });
         }
+    }
+
+    /// The members of the ledger's committee that have called since the start.
+    pub(super) fn called(&self) -> MemberSet {
+        self.start.borrow().called
     }
 
     fn quorum(&self) -> usize {
@@ -123,71 +143,57 @@ impl Witnesses {
 
     /// Resolves once the ledger may sign something new.
     pub(super) async fn until_started(&self) {
-        if Instant::now() < self.latest_start {
-            if Instant::now() < self.earliest_start {
-                sleep_until(self.earliest_start).await;
-            }
-            let mut start = self.start.subscribe();
-            let is_vouched = |start: &Start| start.vouching >= start.quorum && !start.is_doubted;
-            _ = timeout_at(self.latest_start, start.wait_for(is_vouched)).await;
+        let shortest = SHORTEST_START_DELAY.min(self.round_length / 2).min(self.signing_delay);
+        if self.began.elapsed() < shortest {
+            sleep_until(self.began + shortest).await;
         }
-    }
-
-    /// Resolves once a quorum of members has called, however long that takes. Returns their epoch.
-    pub(super) async fn until_quorum_has_called(&self) -> u64 {
-        let mut start = self.start.subscribe();
-        let called = start.wait_for(|start| start.calling >= start.quorum).await;
-        called.expect("`self` has the sender").epoch
-    }
-
-    /// Resolves once the receipt for a slot, which is on disk, may leave.
-    pub(super) async fn until_witnessed(&self, slot: Position, id: TxId) {
-        self.announce(slot, id);
-        self.count();
-        let (mut witnessed, step) =
-            (self.witnessed.subscribe(), self.receipt_delay / RECEIPT_DELAY_STEPS);
-        for _ in 0..RECEIPT_DELAY_STEPS {
-            if timeout(step, witnessed.wait_for(|&next| next > slot)).await.is_ok() {
-                return self.publish(slot, id);
+        let mut changes = self.start.subscribe();
+        while self.waited.get().is_none() {
+            let start = *changes.borrow_and_update();
+            let is_vouched = start.vouching >= start.quorum && !start.is_doubted;
+            if is_vouched || Instant::now() >= start.deadline {
+                _ = self.waited.set(self.began.elapsed());
+            } else {
+                _ = timeout_at(start.deadline, changes.changed()).await;
             }
         }
-        for heard in self.heard.lock().expect(NO_PANIC).iter_mut().flatten() {
-            heard.is_present &= heard.at.elapsed() < PRESENCE;
-        }
-        self.publish(slot, id);
     }
 
-    /// Has members told of this slot, unless they are told of a later one.
-    pub(super) fn announce(&self, slot: Position, id: TxId) {
-        raise(&self.newest_slot, slot, id);
+    /// Ends the wait after a start `within` this time, or as soon after that as is allowed.
+    pub(super) fn hurry(&self, within: Duration) {
+        let deadline = Instant::now() + within.min(self.signing_delay);
+        let deadline = deadline.max(self.began + HURRIED_START_DELAY);
+        self.start.send_if_modified(|it| {
+            let is_sooner = deadline < it.deadline;
+            it.deadline = it.deadline.min(deadline);
+            is_sooner
+        });
     }
 
-    /// The same, for all witnesses.
-    pub(super) fn publish(&self, slot: Position, id: TxId) {
-        self.announce(slot, id);
-        raise(&self.public_slot, slot, id);
+    /// Forcing takes two rounds at most (P8). One is for the open round to close. In the first two after
+    /// a start, the other must also cover the wait for witnesses.
+    pub(super) fn longest_release_delay(&self) -> Duration {
+        let round = self.round_length;
+        let waited = self.waited.get().filter(|_| self.began.elapsed() < 2 * round);
+        let slack = (round * 7 / 8).saturating_sub(waited.copied().unwrap_or_default());
+        slack.clamp(round / 8, round / 2).min(self.waits.release)
     }
 
-    fn slot_for(&self, party: Party) -> &watch::Sender<Option<(Position, TxId)>> {
-        if matches!(party, Party::Member(_)) { &self.newest_slot } else { &self.public_slot }
+    /// Resolves once `enough` holds, however long that takes.
+    async fn until(&self, enough: impl Fn(&Start) -> bool) -> Start {
+        *self.start.subscribe().wait_for(enough).await.expect("`self` has the sender")
     }
 
-    fn hear(&self, epoch: u64, member: MemberId, next_slot: Position, vouches: bool) {
-        let mut all = self.heard.lock().expect(NO_PANIC);
-        if epoch != self.start.borrow().epoch {
-            return;
-        }
-        let heard = Heard { at: Instant::now(), next_slot, is_present: true };
-        let before = all[member.index()].replace(heard);
-        // A later call may show only what this directory has just told it.
-        if before.is_none() {
-            self.start.send_modify(|start| {
-                start.calling += 1;
+    fn hear(&self, epoch: u64, member: MemberId, vouches: bool) {
+        self.start.send_if_modified(|start| {
+            // A later call may show only what this directory has just told it.
+            let is_first = epoch == start.epoch && !start.called.contains(member);
+            if is_first {
+                start.called.insert(member);
                 start.vouching += usize::from(vouches);
-            });
-        }
-        drop(all);
-        self.count();
+            }
+            is_first
+        });
     }
 
     /// Notes a member's clock. If that changes how far a quorum's are behind at least, it calls `report`.
@@ -209,37 +215,52 @@ impl Witnesses {
             report(now);
         }
     }
-
-    /// Finds which slots a quorum has covered, or all the members that are present if they are fewer.
-    fn count(&self) {
-        let heard = self.heard.lock().expect(NO_PANIC);
-        let present = heard.iter().flatten().filter(|it| it.is_present);
-        let mut covered = Vec::from_iter(present.map(|heard| heard.next_slot));
-        covered.sort_unstable_by_key(|&slot| Reverse(slot));
-        covered.truncate(self.quorum());
-        let next = covered.pop().unwrap_or(EVERY_SLOT);
-        self.witnessed.send_if_modified(|witnessed| std::mem::replace(witnessed, next) != next);
-    }
-}
-
-fn raise(newest: &watch::Sender<Option<(Position, TxId)>>, slot: Position, id: TxId) {
-    newest.send_if_modified(|newest| {
-        let is_newer = newest.is_none_or(|(newest, _)| newest < slot);
-        *newest = if is_newer { Some((slot, id)) } else { *newest };
-        is_newer
-    });
-}
-
-/// The ledger's answer to a witness.
-pub(super) enum Told {
-    /// The newest that the ledger has signed, the next part of it for a member's backup (G22e), and
-    /// whether the witness must forget what it showed (G22c).
-    Newest { newest: Box<Seen>, excerpt: Excerpt, disowned: bool },
-    /// It is catching up (G22f).
-    Lacking(Wanted),
 }
 
 impl Ledger {
+    /// Counts only the members of the posted log's committee from now on (G26), and returns it.
+    pub(super) fn seat_witnesses(&self) -> Arc<Committee> {
+        let committee = self.committee();
+        self.witnesses.seat(&committee);
+        self.release.seat(&committee, self.witnesses.signing_delay);
+        committee
+    }
+
+    /// Tells the writer when the wait after a start is over, and how many members have called (G22f).
+    pub(super) async fn report_witnesses(&self) {
+        let witnesses = &self.witnesses;
+        let started = async {
+            witnesses.until_started().await;
+            _ = self.commands.send(Command::Adopt).await;
+        };
+        let (mut start, ()) = tokio::join!(self.until_members_have_called(), started);
+        loop {
+            self.until_posted_again().await;
+            // What retired members have posted again may lead to their successors, who have seen more.
+            if self.seat_witnesses().epoch() == start.epoch {
+                break;
+            }
+            start = self.until_members_have_called().await;
+        }
+        loop {
+            let Start { epoch, called, quorum, .. } = start;
+            let turnout = Turnout { epoch, beyond_quorum: called.len().saturating_sub(quorum) };
+            _ = self.commands.send(Command::Heard(turnout)).await;
+            start = witnesses.until(|it| (it.epoch, it.called) != (epoch, called)).await;
+        }
+    }
+
+    /// It waits for a quorum without a bound. Any one of the others may hold what was released while
+    /// the rest were out of reach, so it waits for those too, for a while.
+    async fn until_members_have_called(&self) -> Start {
+        let (witnesses, is_quorum) = (&self.witnesses, |it: &Start| it.called.len() >= it.quorum);
+        witnesses.until(is_quorum).await;
+        let size = self.committee().size();
+        _ = timeout(witnesses.waits.all_members, witnesses.until(|it| it.called.len() >= size))
+            .await;
+        witnesses.until(is_quorum).await
+    }
+
     /// During the wait after a start, members' tokens tell the time (G25), however wrong the clock is.
     pub(super) async fn compare_clocks(&self, caller: Caller) {
         if self.witnesses.until_started().now_or_never().is_none()
@@ -252,24 +273,31 @@ impl Ledger {
         }
     }
 
-    /// Checks what a witness shows. Returns that, or `None` if it is disowned (G22c).
+    /// Checks what a witness shows. Says whether it must forget that, as it is disowned (G22c).
     pub(super) async fn hear(
         self: &Arc<Self>,
         connection: &Connection,
         caller: Caller,
-        seen: Seen,
-        header: Option<CertifiedHeader>,
-        wanted: Option<Wanted>,
-    ) -> Result<Option<Seen>, Refusal> {
-        let mut disowned = false;
+        call: &Call,
+    ) -> Result<bool, Refusal> {
+        let (seen, mut disowned) = (&call.seen, false);
+        let holder = match (connection.party, caller) {
+            (Party::Member(_), Caller::Member { epoch, member, .. }) => Some((epoch, member)),
+            _ => None,
+        };
         if let Some(round) = seen.round.clone() {
             disowned |= self.check_round(connection, round).await? == Shown::Disowned;
         }
         if let Some(receipt) = seen.receipt.clone() {
             disowned |= self.check_receipt(connection, receipt).await? == Shown::Disowned;
         }
+        if let Some(draft) = call.draft.clone() {
+            self.check_draft(connection, holder, draft).await?;
+        }
         // Epochs (G26): a header of an epoch that has not been opened here cannot be verified.
-        if let Some(header) = header.filter(|it| it.header.epoch <= self.committee().epoch()) {
+        let committee = self.committee();
+        if let Some(header) = call.header.clone().filter(|it| it.header.epoch <= committee.epoch())
+        {
             if caller != Caller::Unproven {
                 self.note_certified(connection, header.clone()).await?;
             }
@@ -277,72 +305,31 @@ impl Ledger {
                 self.check_absorbed(connection, header).await?;
             }
         }
-        let seen = if disowned { Seen::default() } else { seen };
-        if let (Party::Member(_), Caller::Member { epoch, member, .. }) = (connection.party, caller)
-        {
-            // A receipt is of no use to an old copy without its transaction (G22e).
-            let backed_up = wanted.and_then(|wanted| wanted.slot).unwrap_or(EVERY_SLOT);
-            self.witnesses.hear(epoch, member, seen.next_slot().min(backed_up), seen.is_complete);
-        }
-        Ok((!disowned).then_some(seen))
-    }
-
-    /// Answers a witness that has been [heard](Self::hear). If it will `wait`, that is for news.
-    pub(super) async fn tell(
-        self: &Arc<Self>,
-        connection: &Connection,
-        seen: Option<Seen>,
-        wanted: Option<Wanted>,
-        wait: bool,
-    ) -> Result<Told, Refusal> {
-        let disowned = seen.is_none();
-        let mut unchanged = seen.filter(|_| wait);
-        let wanted = wanted.filter(|_| matches!(connection.party, Party::Member(_)));
-        loop {
-            self.unless_catching_up(self.wait_while_provisional()).await?;
-            if let Some(wanted) = self.tip.borrow().wanted {
-                return Ok(Told::Lacking(wanted));
+        if let Some((epoch, member)) = holder {
+            let reach = if disowned { Position::default() } else { self.reach(call) };
+            // A slot is of no use to an old copy without its transaction (G22e).
+            let synced = self.slots.backed_up(call.wanted.and_then(|it| it.slot), reach);
+            self.release.hear(epoch, member, synced, call.keeps_drafts);
+            self.witnesses.hear(epoch, member, seen.is_complete && !disowned);
+            if self.witnesses.called().len() == committee.size() {
+                self.witnesses.hurry(Duration::ZERO);
             }
-            let newest = self.newest_signed(connection.party);
-            let excerpt = match wanted {
-                Some(wanted) => self.excerpt(connection, wanted, &newest).await?,
-                None => Excerpt::default(),
-            };
-            let Some(seen) = unchanged.take().filter(|_| excerpt.is_empty()) else {
-                return Ok(Told::Newest { newest: Box::new(newest), excerpt, disowned });
-            };
-            _ = timeout(LONGEST_HOLD, self.until_newer_than(&seen, connection.party)).await;
         }
+        Ok(disowned)
     }
 
-    /// It goes no further than `newest`, so a member's memory always covers its backup.
-    async fn excerpt(
-        self: &Arc<Self>,
-        connection: &Connection,
-        wanted: Wanted,
-        newest: &Seen,
-    ) -> Result<Excerpt, Refusal> {
-        let (last, end) = (newest.number().0, newest.next_slot());
-        let first = wanted.round.0.max(last.saturating_sub(Excerpt::KEPT_ROUNDS) + 1);
-        let from = wanted.slot.filter(|&from| from < end);
-        if first > last && from.is_none() {
-            return Ok(Excerpt::default());
-        }
-        let read = move |ledger: &Self| {
-            // A damaged round must not keep a member from being a witness.
-            let rounds = (first..=last).take(Excerpt::MAX_ROUNDS);
-            let rounds = rounds.filter_map(|round| ledger.rounds.get(Round(round)).ok()).collect();
-            let (network, mut slots) = (ledger.committee().network(), Vec::<SignedSlots>::new());
-            for _ in 0..RUNS_IN_AN_ANSWER {
-                let Some(from) = slots.last().map(SignedSlots::end).or(from) else { break };
-                slots.extend(ledger.slots.sign((from, end), network, &ledger.key));
-            }
-            Ok(Excerpt { rounds, slots })
-        };
-        self.blocking(connection, read).await
+    /// The first position that a witness's memory says nothing about.
+    pub(super) fn reach(&self, call: &Call) -> Position {
+        call.seen.next_slot().max(self.reach_of(call.draft.as_ref()))
     }
 
-    fn verify(&self, certified: &CertifiedHeader) -> Result<(), Refusal> {
+    /// Only a draft of this start counts, because one of an earlier start would lose to any rival since.
+    pub(super) fn reach_of(&self, draft: Option<&Draft>) -> Position {
+        let own = draft.filter(|it| it.started_ns == self.witnesses.started_ns);
+        own.map(|it| it.end).unwrap_or_default()
+    }
+
+    pub(super) fn verify(&self, certified: &CertifiedHeader) -> Result<(), Refusal> {
         Ok(certified.verify(self.committees().of(&certified.header)?)?)
     }
 
@@ -364,7 +351,7 @@ impl Ledger {
 
     /// An old copy may have acknowledged any batch that members have shown so far (G22f). It waits for
     /// those only while posts come, because a certificate must not stop forcing.
-    pub(super) async fn until_posted_again(&self) {
+    async fn until_posted_again(&self) {
         let (certified, mut tip) = (self.witnesses.start.borrow().certified, self.tip.clone());
         loop {
             let posted = tip.borrow().posted.height;
@@ -383,7 +370,7 @@ impl Ledger {
         certified: CertifiedHeader,
     ) -> Result<(), Refusal> {
         let (round, start) = (certified.header.round(), &self.witnesses.start);
-        let is_starting = Instant::now() < self.witnesses.latest_start;
+        let is_starting = self.witnesses.waited.get().is_none();
         if is_starting && round > self.tip.borrow().round() && !start.borrow().is_doubted {
             let verify = move |ledger: &Self| ledger.verify(&certified);
             self.blocking(connection, verify).await?;
@@ -391,24 +378,5 @@ impl Ledger {
             start.send_modify(|start| start.is_doubted = true);
         }
         Ok(())
-    }
-
-    async fn until_newer_than(&self, seen: &Seen, party: Party) {
-        let (mut tip, mut slots) = (self.tip.clone(), self.witnesses.slot_for(party).subscribe());
-        tokio::select! {
-            _ = tip.wait_for(|tip| tip.round() > seen.number()) => {}
-            _ = slots.wait_for(|newest| newest.is_some_and(|it| it.0 >= seen.next_slot())) => {}
-        }
-    }
-
-    fn newest_signed(&self, party: Party) -> Seen {
-        // Until its own wait is over, this may be an old copy.
-        let is_complete = matches!(self.wait_for_start_delay().now_or_never(), Some(Ok(())));
-        let (newest, network) =
-            (*self.witnesses.slot_for(party).borrow(), self.committee().network());
-        let tip = self.tip.borrow().clone();
-        let open = newest.filter(|(slot, _)| slot.round > tip.round());
-        let receipt = open.map(|(slot, id)| ForcedReceipt::sign(network, id, slot, &self.key));
-        Seen { round: tip.final_round, receipt, is_complete }
     }
 }

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use larkspur_proof::{FinalRound, Position, Round, codec::Codec};
 use larkspur_store::durable::AppendFile;
 
-use super::Seen;
+use super::Kept;
 use crate::excerpt::{Excerpt, SignedSlots, Wanted};
 
 const FILE_NAME: &str = "ledger-backup";
@@ -37,16 +37,17 @@ pub(crate) struct Backup {
 }
 
 impl Backup {
-    /// Reads the file in `dir` up to its first damage. It keeps only what `seen` covers, since an old
+    /// Reads the file in `dir` up to its first damage. It keeps only what `kept` covers, since an old
     /// copy of the ledger may have gone on without the rest.
-    pub(super) fn open(dir: &Path, seen: &Seen) -> Self {
+    pub(super) fn open(dir: &Path, kept: &Kept) -> Self {
+        let seen = &kept.seen;
         let path = dir.join(FILE_NAME);
         let input = &mut Bytes::from(fs::read(&path).unwrap_or_default());
         let mut backup = Self { path: Some(path), ..Self::default() };
         if u8::read(input) == Ok(VERSION) {
             while let Some(mut excerpt) = read_record(input) {
                 excerpt.rounds.retain(|round| round.header.round <= seen.number());
-                excerpt.slots.retain(|slots| slots.end() <= seen.next_slot());
+                excerpt.slots.retain(|slots| slots.end() <= kept.end());
                 backup.insert(excerpt);
             }
         }
@@ -175,6 +176,7 @@ mod tests {
     use larkspur_proof::{Digest, ForcedReceipt, TxId, fixtures::Fixture};
 
     use super::*;
+    use crate::witness::Seen;
 
     fn at(round: u64, offset: u32) -> Position {
         Position { round: Round(round), offset }
@@ -187,10 +189,10 @@ mod tests {
         Excerpt { slots: vec![slots], ..Excerpt::default() }
     }
 
-    fn seen_before(fixture: &Fixture, round: u64) -> Seen {
+    fn seen_before(fixture: &Fixture, round: u64) -> Kept {
         let (network, slot) = (fixture.committee.network(), at(round - 1, 799));
         let receipt = ForcedReceipt::sign(network, TxId([0; 40]), slot, &fixture.ledger);
-        Seen { receipt: Some(receipt), ..Seen::default() }
+        Kept { seen: Seen { receipt: Some(receipt), ..Seen::default() }, draft: None }
     }
 
     #[test]
@@ -214,7 +216,7 @@ mod tests {
     #[test]
     fn it_is_bounded_whether_the_log_absorbs_rounds_or_not() {
         let (fixture, dir) = (Fixture::new(4), tempfile::tempdir().unwrap());
-        let mut backup = Backup::open(dir.path(), &Seen::default());
+        let mut backup = Backup::open(dir.path(), &Kept::default());
         for round in 1..=40 {
             backup.wanted(Round(round - 1));
             backup.add(slots(&fixture, round));
@@ -249,11 +251,12 @@ mod tests {
         for (rounds, first_lacking) in cases {
             let dir = tempfile::tempdir().unwrap();
             let seen = Seen { round: rounds.last().copied().map(round), ..Seen::default() };
-            let mut backup = Backup::open(dir.path(), &seen);
+            let kept = Kept { seen, draft: None };
+            let mut backup = Backup::open(dir.path(), &kept);
             rounds.iter().for_each(|&it| backup.add_round(round(it)));
             // The ledger sends none that is older than a backup keeps.
-            let oldest = Round(seen.number().0.saturating_sub(Excerpt::KEPT_ROUNDS) + 1);
-            let wanted = Backup::open(dir.path(), &seen).wanted(Round(0)).round;
+            let oldest = Round(kept.seen.number().0.saturating_sub(Excerpt::KEPT_ROUNDS) + 1);
+            let wanted = Backup::open(dir.path(), &kept).wanted(Round(0)).round;
             assert_eq!(wanted.max(oldest), Round(first_lacking).max(oldest), "{rounds:?}");
         }
     }

@@ -68,7 +68,7 @@ impl Challenge {
 
     /// It covers the token, and all that the ledger takes a member's word for.
     fn message(self, request: &Request<v1::WitnessRequest>, committee: &Committee) -> Vec<u8> {
-        let v1::WitnessRequest { seen, certified_header, wanted, .. } = request.get_ref();
+        let v1::WitnessRequest { seen, certified_header, wanted, draft, .. } = request.get_ref();
         let v1::Signed { final_round, receipt, complete } = seen.clone().unwrap_or_default();
         let token = request.metadata().get("authorization").map(|it| it.as_bytes().to_vec());
         let mut message = [&committee.network().0[..], &self.0].concat();
@@ -79,6 +79,8 @@ impl Challenge {
         }
         complete.write(&mut message);
         wanted.and_then(|wanted| wanted.slot).map(Position::from).write(&mut message);
+        // Without a length, so that a ledger of version 0.2.0, which sends no draft, checks the same bytes.
+        message.extend(draft);
         message
     }
 }

@@ -17,9 +17,11 @@ use larkspur_store::{Error as StoreError, durable};
 use tokio::sync::watch;
 
 use super::backup::Backup;
+use crate::draft::Draft;
 
 const FILE_NAME: &str = "ledger-seen";
-const VERSION: u8 = 1;
+/// Version 1 has no draft. The zeros that fill its slot say just that, so it is read in the same way.
+const VERSION: u8 = 2;
 /// The file has two slots, which are written in turn, so a torn write spares the one before.
 const SLOT_BYTES: usize = 4096;
 const NO_PANIC: &str = "nothing panics while the lock is held";
@@ -79,6 +81,32 @@ impl Seen {
     }
 }
 
+/// All that a witness shows. The parts are synced together, as a draft is replaced by what it became.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Kept {
+    pub(crate) seen: Seen,
+    pub(crate) draft: Option<Draft>,
+}
+
+codec_of_fields!(Kept { seen, draft });
+
+impl Kept {
+    /// The first slot that it says nothing about.
+    pub(super) fn end(&self) -> Position {
+        self.seen.next_slot().max(self.draft.as_ref().map(|it| it.end).unwrap_or_default())
+    }
+
+    fn verify(&self, committee: &Committee) -> Result<(), Error> {
+        self.seen.verify(committee)?;
+        self.draft.iter().try_for_each(|draft| draft.verify(committee))
+    }
+
+    fn marked(mut self, is_complete: bool) -> Self {
+        self.seen.is_complete = is_complete;
+        self
+    }
+}
+
 /// Decodes a field that is empty if there is nothing to send.
 pub(crate) fn optional<T: Codec>(bytes: Bytes) -> Result<Option<T>, Error> {
     (!bytes.is_empty()).then(|| T::from_bytes(bytes)).transpose()
@@ -88,8 +116,8 @@ pub(crate) fn optional<T: Codec>(bytes: Bytes) -> Result<Option<T>, Error> {
 /// returned or shown. By default there is no file, and nothing outlasts a restart.
 #[derive(Debug, Default)]
 pub struct Memory {
-    seen: watch::Sender<Seen>,
-    /// Held during a write, which readers of `seen` do not wait for.
+    kept: watch::Sender<Kept>,
+    /// Held during a write, which readers of `kept` do not wait for.
     file: Mutex<Option<SlotFile>>,
     backup: Mutex<Backup>,
 }
@@ -98,15 +126,15 @@ impl Memory {
     /// Makes the file in `dir` for a member that has never run, and so has forgotten nothing.
     pub fn create(dir: &Path, committee: &Committee) {
         // Without the file it only vouches later.
-        _ = Self::open(dir, committee).update(|seen| Seen { is_complete: true, ..seen });
+        _ = Self::open(dir, committee).update(|kept| kept.marked(true));
     }
 
     /// Records that the file in `dir` may be an old copy, so that its member does not vouch (G22b).
     pub fn distrust(dir: &Path, committee: &Committee) -> Result<(), StoreError> {
         // Also if it seems incomplete already, which may be due to a read that failed.
         let memory = Self::open(dir, committee);
-        let seen = Seen { is_complete: false, ..memory.seen() };
-        memory.file.lock().expect(NO_PANIC).as_mut().map_or(Ok(()), |file| file.save(&seen))
+        let kept = memory.kept().marked(false);
+        memory.file.lock().expect(NO_PANIC).as_mut().map_or(Ok(()), |file| file.save(&kept))
     }
 
     /// Reads the file in `dir`. One that is missing or damaged leaves the witness with nothing to
@@ -115,12 +143,12 @@ impl Memory {
         let path = dir.join(FILE_NAME);
         let bytes = larkspur_store::small_file::read(&path).unwrap_or_default();
         let intact = bytes.chunks(SLOT_BYTES).filter_map(decode_slot);
-        let signed = intact.filter(|(_, seen)| seen.verify(committee).is_ok());
-        let (writes, mut seen) = signed.max_by_key(|&(writes, _)| writes).unwrap_or_default();
+        let signed = intact.filter(|(_, kept)| kept.verify(committee).is_ok());
+        let (writes, mut kept) = signed.max_by_key(|&(writes, _)| writes).unwrap_or_default();
         // A slot that is damaged or cut off may have been the newer one.
-        seen.is_complete &= bytes.chunks(SLOT_BYTES).filter_map(decode_slot).count() == 2;
-        let (file, backup) = (Some(SlotFile { path, writes }), Backup::open(dir, &seen));
-        Self { seen: watch::Sender::new(seen), file: file.into(), backup: backup.into() }
+        kept.seen.is_complete &= bytes.chunks(SLOT_BYTES).filter_map(decode_slot).count() == 2;
+        let (file, backup) = (Some(SlotFile { path, writes }), Backup::open(dir, &kept));
+        Self { kept: watch::Sender::new(kept), file: file.into(), backup: backup.into() }
     }
 
     /// It is held during a write.
@@ -136,7 +164,7 @@ impl Memory {
     /// The newest round, as soon as that is another than `known`.
     pub async fn round_other_than(&self, known: Option<FinalRound>) -> Option<FinalRound> {
         // It fails only without a sender, and `self` has that.
-        _ = self.seen.subscribe().wait_for(|seen| seen.round != known).await;
+        _ = self.kept.subscribe().wait_for(|kept| kept.seen.round != known).await;
         self.round()
     }
 
@@ -147,26 +175,31 @@ impl Memory {
         if round.header.round <= self.seen().number() {
             return Ok(());
         }
-        self.update(|seen| seen.merge(Seen { round: Some(round), ..Seen::default() }))
+        let newer = Seen { round: Some(round), ..Seen::default() };
+        self.update(|kept| Kept { seen: kept.seen.merge(newer), ..kept })
     }
 
-    pub(crate) fn seen(&self) -> Seen {
-        self.seen.borrow().clone()
+    pub(super) fn seen(&self) -> Seen {
+        self.kept.borrow().seen.clone()
+    }
+
+    pub(crate) fn kept(&self) -> Kept {
+        self.kept.borrow().clone()
     }
 
     /// It blocks until any change is synced. If it fails, nothing has changed.
-    pub(crate) fn update(&self, change: impl FnOnce(Seen) -> Seen) -> Result<(), StoreError> {
+    pub(crate) fn update(&self, change: impl FnOnce(Kept) -> Kept) -> Result<(), StoreError> {
         let mut file = self.file.lock().expect(NO_PANIC);
-        let seen = change(self.seen());
-        if let Some(file) = file.as_mut().filter(|_| seen != self.seen()) {
-            file.save(&seen)?;
+        let kept = change(self.kept());
+        if let Some(file) = file.as_mut().filter(|_| kept != self.kept()) {
+            file.save(&kept)?;
         }
-        self.seen.send_replace(seen);
+        self.kept.send_replace(kept);
         Ok(())
     }
 }
 
-/// A slot is a CRC-32 of its other bytes, the version, the count of writes, a [`Seen`], and zeros.
+/// A slot is a CRC-32 of its other bytes, the version, the count of writes, a [`Kept`], and zeros.
 #[derive(Debug)]
 struct SlotFile {
     path: PathBuf,
@@ -176,8 +209,8 @@ struct SlotFile {
 impl SlotFile {
     /// A file that cannot be written is removed, or a restart would vouch with less than has been
     /// shown (G22b). The witness is then as good as one that has lost its disk, and may go on.
-    fn save(&mut self, seen: &Seen) -> Result<(), StoreError> {
-        let Err(error) = self.write(seen) else { return Ok(()) };
+    fn save(&mut self, kept: &Kept) -> Result<(), StoreError> {
+        let Err(error) = self.write(kept) else { return Ok(()) };
         tracing::error!(%error, file = %self.path.display(), "cannot save what the ledger signed");
         self.remove().map_err(|it| StoreError::Io { path: self.path.clone(), cause: it.into() })
     }
@@ -190,15 +223,15 @@ impl SlotFile {
         durable::sync_name(&self.path)
     }
 
-    fn write(&mut self, seen: &Seen) -> io::Result<()> {
+    fn write(&mut self, kept: &Kept) -> io::Result<()> {
         let writes = self.writes + 1;
-        let mut slots = encode_slot(writes, seen);
+        let mut slots = encode_slot(writes, kept);
         let file = File::options().write(true).create(true).truncate(false).open(&self.path)?;
         let is_new = file.metadata()?.len() < 2 * SLOT_BYTES as u64;
         // The count starts again, so a slot that could not be read would outrank this one.
         if self.writes == 0 {
             file.set_len(0).and_then(|()| file.sync_all())?;
-            slots.extend(encode_slot(0, &Seen::default()));
+            slots.extend(encode_slot(0, &Kept::default()));
         }
         file.write_all_at(&slots, self.writes % 2 * SLOT_BYTES as u64)?;
         file.sync_data()?;
@@ -210,15 +243,15 @@ impl SlotFile {
     }
 }
 
-fn encode_slot(writes: u64, seen: &Seen) -> Vec<u8> {
-    let mut rest = [vec![VERSION], writes.to_bytes(), seen.to_bytes()].concat();
+fn encode_slot(writes: u64, kept: &Kept) -> Vec<u8> {
+    let mut rest = [vec![VERSION], writes.to_bytes(), kept.to_bytes()].concat();
     rest.resize(SLOT_BYTES - size_of::<u32>(), 0);
     [crc32fast::hash(&rest).to_bytes(), rest].concat()
 }
 
-fn decode_slot(slot: &[u8]) -> Option<(u64, Seen)> {
+fn decode_slot(slot: &[u8]) -> Option<(u64, Kept)> {
     let input = &mut Bytes::copy_from_slice(slot);
     let is_intact = u32::read(input).ok()? == crc32fast::hash(input);
-    let is_known = is_intact && u8::read(input).ok()? == VERSION;
-    is_known.then(|| u64::read(input).ok().zip(Seen::read(input).ok())).flatten()
+    let is_known = is_intact && (1..=VERSION).contains(&u8::read(input).ok()?);
+    is_known.then(|| u64::read(input).ok().zip(Kept::read(input).ok())).flatten()
 }

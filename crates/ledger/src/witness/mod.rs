@@ -19,7 +19,7 @@ use tokio::{
 
 pub(crate) use self::{
     challenge::Caller,
-    memory::{Seen, optional},
+    memory::{Kept, Seen, optional},
 };
 pub use self::{challenge::Challenge, memory::Memory};
 use crate::{
@@ -118,16 +118,17 @@ impl Witness {
         // Read before the call, so that any round that it has absorbed is older than the answer.
         let newest = self.newest_header().await;
         let answer = self.ledger.witness(newest.as_deref(), &std::mem::take(offer), wait).await?;
-        let Witnessed { newest: answer, disowned, posted, excerpt } = answer.map_err(|wanted| {
-            *offer = self.ledger.memory().backup().excerpt(wanted);
-            Code::CatchingUp
-        })?;
+        let Witnessed { newest: answer, draft, disowned, posted, excerpt } =
+            answer.map_err(|wanted| {
+                *offer = self.ledger.memory().backup().excerpt(wanted);
+                Code::CatchingUp
+            })?;
         self.posted.send_replace(posted.clone());
         let matches = match &newest {
             Some(newest) => self.matches(answer.round.as_ref(), &newest.header, fetched).await?,
             None => true,
         };
-        // The backup first: a receipt leaves once members show it, and they must hold its transaction.
+        // The backup first: a draft is released once members show it, and they must hold its transactions.
         let memory = self.ledger.memory().clone();
         off_thread(move || {
             if matches && !disowned {
@@ -138,15 +139,16 @@ impl Witness {
             Ok(())
         })
         .await?;
-        let change = move |seen: Seen| match (matches, disowned) {
-            (true, false) => seen.merge(answer),
-            (true, true) => answer,
+        let change = move |Kept { seen, .. }| match (matches, disowned) {
+            (true, false) => Kept { seen: seen.merge(answer), draft },
+            (true, true) => Kept { seen: answer, draft },
             // What this ledger has signed must not be shown to the true one (G22c).
             (false, _) => {
                 let is_true = |round: &FinalRound| {
                     newest.as_ref().is_some_and(|it| agrees_with(round, &it.header) == Some(true))
                 };
-                Seen { round: seen.round.filter(is_true), ..Seen::default() }
+                let seen = Seen { round: seen.round.filter(is_true), ..Seen::default() };
+                Kept { seen, draft: None }
             }
         };
         self.update(change).await?;
@@ -237,7 +239,7 @@ impl Witness {
 
     async fn update(
         &self,
-        change: impl FnOnce(Seen) -> Seen + Send + 'static,
+        change: impl FnOnce(Kept) -> Kept + Send + 'static,
     ) -> Result<(), Refusal> {
         let memory = self.ledger.memory().clone();
         off_thread(move || {

@@ -527,19 +527,6 @@ async fn the_true_directory_does_not_take_the_target_of_an_old_mirror() {
     assert_eq!(ledger.metric("catching_up").await, 0);
 }
 
-#[tokio::test]
-async fn a_receipt_waits_for_a_member_that_shows_it_and_lacks_its_transaction() {
-    let ledger = TestLedger::new();
-    let [transaction] = ledger.transactions();
-    ledger.force(&transaction).await.unwrap();
-    let seen = call(&ledger, 0, Default::default()).await.unwrap().newest;
-    let wanted = Some(v1::Wanted { round: 1, slot: Some(at(1, 0).into()) });
-    call(&ledger, 0, v1::WitnessRequest { seen, wanted, ..Default::default() }).await.unwrap();
-    let began = tokio::time::Instant::now();
-    ledger.force(&transaction).await.unwrap();
-    assert!(began.elapsed() >= Duration::from_millis(500));
-}
-
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn members_give_back_rounds_that_they_have_had_only_from_blocks() {
     let (mut ledger, dir) = (TestLedger::new(), tempfile::tempdir().unwrap());

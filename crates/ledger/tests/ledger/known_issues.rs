@@ -1,10 +1,10 @@
-//! Open bugs of pruning, repair and restoring. `docs/known-issues.md` describes each.
+//! Pruning, repair and restoring. `docs/known-issues.md` describes each bug that is open.
 
-use std::{fs, time::Duration};
+use std::{fs, num::NonZero, time::Duration};
 
 use larkspur_api::Code;
 use larkspur_archive::{Access, Archive, Archives, Chunk, EncodedChunk, Head, Location};
-use larkspur_ledger::{DiskError, Service, ServiceError};
+use larkspur_ledger::{DiskError, Pruning, Service, ServiceError};
 use larkspur_proof::{codec::Codec, fixtures::Log, *};
 use larkspur_store::fixtures::FailingReads;
 use tokio::time::{sleep, timeout};
@@ -68,7 +68,10 @@ impl Archived {
     }
 
     async fn restore(&self) -> Result<Height, ServiceError> {
-        Ok(Service::restore(self.ledger.config(), &self.archive, u32::MAX.into()).await?.0)
+        let pruning = Pruning { copies: NonZero::<usize>::MIN, retention_seconds: u32::MAX.into() };
+        Ok(Service::restore(self.ledger.config(), std::slice::from_ref(&self.archive), pruning)
+            .await?
+            .height)
     }
 
     fn empty_both_directories(&mut self) {
@@ -106,8 +109,7 @@ async fn known_issue_after_the_ledgers_retention_a_transaction_has_no_fate() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the archive has the batch, and the ledger does not serve it")]
-async fn known_issue_the_ledger_does_not_repair_a_batch_from_its_archive() {
+async fn the_ledger_repairs_a_batch_from_its_archive() {
     let mut it = Archived::new(1, 1).await;
     it.ledger.stop();
     flip_in(&it.ledger, it.first.bytes());
@@ -138,8 +140,7 @@ async fn known_issue_a_restore_refuses_a_backup_that_was_copied_while_the_ledger
 
 /// It was killed after it had made `headers`, and before it had written that file's label.
 #[tokio::test]
-#[should_panic(expected = "it calls its own directories foreign")]
-async fn known_issue_a_restore_that_is_killed_at_once_cannot_be_run_again() {
+async fn a_restore_that_is_killed_at_once_can_be_run_again() {
     let mut it = Archived::new(1, 1).await;
     it.empty_both_directories();
     it.restore().await.unwrap();

@@ -15,7 +15,7 @@ use larkspur_api::{
     v1::{self, force_response::Outcome, ledger_client::LedgerClient, lookup_request::By},
 };
 use larkspur_archive::Archives;
-use larkspur_ledger::{Config, Directories, Pruning, Service, ServiceError, StandIn};
+use larkspur_ledger::{Config, Directories, Pruning, Service, ServiceError, StandIn, Waits};
 use larkspur_proof::{codec::Codec, fixtures::Fixture, *};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -44,6 +44,7 @@ pub struct TestLedger {
     pub fixture: Fixture,
     pub round_length: Duration,
     pub signing_delay: Duration,
+    pub waits: Waits,
     pub disowned_through: Round,
     pub min_free_disk_bytes: u64,
     pub always_assigns: bool,
@@ -73,6 +74,7 @@ impl TestLedger {
             fixture,
             round_length,
             signing_delay: Duration::ZERO,
+            waits: Waits { release: Duration::from_millis(500), all_members: Duration::ZERO },
             disowned_through: Round(0),
             min_free_disk_bytes: 0,
             always_assigns: false,
@@ -101,7 +103,8 @@ impl TestLedger {
 
     pub fn open(&self) -> Result<Service, ServiceError> {
         let pruning = Pruning { copies: NonZero::<usize>::MIN, retention_seconds: 1 };
-        Ok(Service::open(self.config())?.with_archives(self.archives.clone(), pruning))
+        let service = Service::open(self.config())?.with_waits(self.waits);
+        Ok(service.with_archives(self.archives.clone(), pruning))
     }
 
     pub fn start(&mut self) -> Result<(), ServiceError> {

@@ -3,10 +3,10 @@
 //! It writes what it takes in the usual order (G12). So after a crash at any step the directories
 //! are another old copy, which still has its target.
 
-use std::{collections::BTreeMap, time::Instant};
+use std::{collections::BTreeMap, fmt, time::Instant};
 
 use larkspur_chain::slots::is_inbox_of;
-use larkspur_proof::{Batch, FinalRound, Header, Height, Round, Transaction};
+use larkspur_proof::{Batch, FinalRound, Header, Height, Inbox, Position, Round, Transaction};
 
 use super::{InboxShares, Writer};
 use crate::{
@@ -15,10 +15,39 @@ use crate::{
     witness::Seen,
 };
 
+/// The first thing that a catch-up needs in order to get on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(in crate::service) enum Lack {
+    Round(Round),
+    Transaction(Position),
+    Batch(Height),
+    Members,
+}
+
+impl fmt::Display for Lack {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Round(round) => write!(f, "round {round}"),
+            Self::Transaction(slot) => write!(f, "the forced transaction of slot {slot}"),
+            Self::Batch(height) => write!(f, "batch {height}"),
+            Self::Members => f.write_str("the calls or the newest batches of more members"),
+        }
+    }
+}
+
+/// A verified excerpt that somebody has brought.
+pub(in crate::service) struct Offer {
+    pub(in crate::service) excerpt: Excerpt,
+    /// If the caller holds a draft: the slot from which it has only that, and the start that signed it.
+    pub(in crate::service) drafted: Option<(Position, u64)>,
+}
+
 #[derive(Default)]
 pub(super) struct CatchUp {
-    /// The newest that it has been shown, as on disk. The directories never pass it.
-    target: Seen,
+    /// The newest that it has been shown, as on disk. Only drafts take the directories past it.
+    pub(super) target: Seen,
+    /// Whether it has ever come to a stop, after which it takes drafts also before the target.
+    pub(super) has_had_lull: bool,
     /// Rounds that wait for earlier ones, for their transactions, or for the batches that they settle.
     /// There are no more than the directories lack.
     rounds: BTreeMap<Round, FinalRound>,
@@ -34,7 +63,7 @@ impl Writer {
         let newest = target.receipt.as_ref().map_or(target.number(), |it| it.position.round);
         // The file can come with one old directory, while the other never needed it, or is done (G23).
         let (has, signed) = (self.state.next_slot(), target.next_slot());
-        let is_passed = has > signed || (has == signed && !self.disk.has_target_twice());
+        let is_passed = has >= signed && !self.disk.has_target_twice();
         if target != Seen::default() && is_passed {
             return self.disk.remove_target().map(|()| None);
         }
@@ -69,7 +98,7 @@ impl Writer {
     }
 
     /// Takes what it can use of a verified excerpt.
-    pub(super) fn restore(&mut self, excerpt: Excerpt) -> Result<(), DiskError> {
+    pub(super) fn restore(&mut self, Offer { excerpt, drafted }: Offer) -> Result<(), DiskError> {
         if self.catch_up.is_none() {
             return Ok(());
         }
@@ -77,7 +106,7 @@ impl Writer {
         for round in excerpt.rounds.into_iter().rev() {
             self.raise_target(Seen { round: Some(round), ..Seen::default() })?;
         }
-        excerpt.slots.iter().try_for_each(|slots| self.restore_slots(slots))?;
+        excerpt.slots.iter().try_for_each(|slots| self.restore_slots(slots, drafted))?;
         self.restore_rounds()
     }
 
@@ -91,20 +120,60 @@ impl Writer {
             && round.header.round == batch.header().round()
             && is_inbox_of(&round.header, forced)
         {
-            let Some(lacking) = forced.strip_prefix(self.state.open()) else {
-                return Err(self.contradicts(round));
-            };
-            lacking.iter().for_each(|transaction| self.restore_slot(transaction));
+            self.restore_inbox(&round.clone(), forced)?;
         }
         self.restore_rounds()
     }
 
-    /// Ends the catch-up at its target, but only once a quorum of members has shown what it has.
+    /// One that does not follow the last round is old news, or of an abandoned copy (G22c).
+    pub(super) fn restore_archived(
+        &mut self,
+        Inbox { round, entries }: Inbox,
+    ) -> Result<(), DiskError> {
+        let open = Position { round: self.state.open_round(), offset: 0 };
+        if self.slots.digest_before(open) != Some(round.header.parent) {
+            return Ok(());
+        }
+        self.lacks(Seen { round: Some(round.clone()), ..Seen::default() })?;
+        if self.state.open_round() == open.round {
+            self.restore_inbox(&round, entries.transactions())?;
+        }
+        self.restore_rounds()
+    }
+
+    /// Takes the transactions that the open round has `forced`.
+    fn restore_inbox(
+        &mut self,
+        round: &FinalRound,
+        forced: &[Transaction],
+    ) -> Result<(), DiskError> {
+        let lacking =
+            forced.strip_prefix(self.state.open()).ok_or_else(|| self.contradicts(round))?;
+        lacking.iter().for_each(|transaction| self.restore_slot(transaction));
+        Ok(())
+    }
+
+    /// `None` if there is no catch-up.
+    pub(super) fn lack(&self) -> Option<Lack> {
+        let (next, posted) = (self.state.next_slot(), self.state.posted().height);
+        let drafted = self.chosen_draft().map(|it| it.end).unwrap_or_default();
+        let end = self.catch_up.as_ref()?.target.next_slot().max(drafted);
+        Some(match self.next_round() {
+            _ if next >= end => Lack::Members,
+            Some((round, _)) if round.header.settled_height > posted => Lack::Batch(posted.next()),
+            None if next.round < end.round => Lack::Round(next.round),
+            _ => Lack::Transaction(next),
+        })
+    }
+
+    /// Ends the catch-up at its target, but only once members have shown what they have.
     /// Call it after a sync. Returns what is wanted while it goes on.
     pub(super) fn finish_catch_up(&mut self) -> Result<Option<Wanted>, DiskError> {
-        let Some(catch_up) = &self.catch_up else { return Ok(None) };
-        let slot = self.state.next_slot();
-        if !self.has_heard_quorum || slot < catch_up.target.next_slot() {
+        let is_waiting = self.turnout.is_none_or(|turnout| self.awaits_draft(turnout));
+        let (slot, is_in_lull) = (self.state.next_slot(), self.is_in_lull());
+        let Some(catch_up) = &mut self.catch_up else { return Ok(None) };
+        catch_up.has_had_lull |= is_in_lull;
+        if is_waiting || slot < catch_up.target.next_slot() {
             let mut round = slot.round;
             while catch_up.rounds.contains_key(&round) {
                 round = round.next();
@@ -112,7 +181,7 @@ impl Writer {
             return Ok(Some(Wanted { round, slot: Some(slot) }));
         }
         self.disk.remove_target()?;
-        self.catch_up = None;
+        (self.catch_up, self.drafts) = Default::default();
         self.shares =
             InboxShares::new(self.state.committee().parameters(), self.state.inbox_usage());
         tracing::warn!(next_slot = %slot, "the ledger has caught up");
@@ -126,6 +195,9 @@ impl Writer {
         if before.as_ref() != Some(&target) {
             self.disk.save_target(&target)?;
         }
+        if before.is_none() {
+            self.progressed_at = Instant::now();
+        }
         // Nothing is served until the end, and what is restored must follow from such a record.
         self.disk.is_provisional = false;
         let catch_up = self.catch_up.get_or_insert_default();
@@ -135,17 +207,30 @@ impl Writer {
         if known.header == round.header { Ok(()) } else { Err(self.contradicts(&round)) }
     }
 
-    /// Takes the slots that follow the open round's, as far as the target.
-    fn restore_slots(&mut self, slots: &SignedSlots) -> Result<(), DiskError> {
+    /// Takes the slots that follow the open round's, as far as the target or the chosen draft.
+    fn restore_slots(
+        &mut self,
+        slots: &SignedSlots,
+        drafted: Option<(Position, u64)>,
+    ) -> Result<(), DiskError> {
         let (first, next) = (slots.first, self.state.next_slot());
-        let target = self.catch_up.as_ref().map_or(next, |it| it.target.next_slot());
-        if first > next || slots.end() <= next {
+        let mut target = self.catch_up.as_ref().map_or(next, |it| it.target.next_slot());
+        let drafted = drafted.filter(|&(from, _)| from < slots.end());
+        if let Some((from, started_ns)) = drafted {
+            let chosen = self.chosen_draft().filter(|it| it.started_ns == started_ns);
+            target = chosen.map_or(target.min(from), |it| it.end);
+        }
+        if first > next || slots.end() <= next || target <= next {
             return Ok(());
         }
         let own = &self.state.open()[first.offset as usize..];
-        let follows = self.slots.digest_before(first.offset) == Some(slots.before);
+        let follows = self.slots.digest_before(first) == Some(slots.before);
         let Some(lacking) = slots.transactions.strip_prefix(own).filter(|_| follows) else {
-            return Err(self.disk.mark_out_of_date(format!("other slots before {next}")));
+            let Some((_, started_ns)) = drafted else {
+                return Err(self.disk.mark_out_of_date(format!("other slots before {next}")));
+            };
+            self.reject_drafts(started_ns);
+            return Ok(());
         };
         for (_, transaction) in (0..).zip(lacking).take_while(|&(at, _)| next.plus(at) < target) {
             self.restore_slot(transaction);
@@ -157,38 +242,54 @@ impl Writer {
         let transaction = transaction.detached();
         self.state.add_forced(transaction.clone());
         self.write_slot(transaction);
+        self.progressed_at = Instant::now();
     }
 
     /// Closes the open round as it was closed before, for as long as all that it covers is here.
     pub(super) fn restore_rounds(&mut self) -> Result<(), DiskError> {
-        while let Some(catch_up) = &self.catch_up
-            && let Some(round) = catch_up.rounds.get(&self.state.open_round()).cloned()
-        {
+        while let Some((round, drafted_by)) = self.next_round() {
             let (header, open) = (&round.header, self.state.open());
-            if self.slots.digest_before(0) != Some(header.parent) {
-                return Err(self.contradicts(&round));
-            }
+            let start = Position { round: header.round, offset: 0 };
+            let follows = self.slots.digest_before(start) == Some(header.parent);
             let is_posted = header.settled_height <= self.state.posted().height;
-            if open.len() < header.forced as usize || !is_posted {
+            if follows && (open.len() < header.forced as usize || !is_posted) {
                 break;
             }
-            let has_inbox = is_inbox_of(header, open);
-            self.disk.sync()?;
-            let settled = match header.settled_height {
-                Height(0) => Header::genesis(self.state.committees().pinned()),
-                height => self.disk.batches.reader().header(height)?,
+            let fits = follows && is_inbox_of(header, open);
+            let settled = fits.then(|| self.synced_header(header.settled_height)).transpose()?;
+            let Some(settled) = settled.filter(|it| it.digest() == header.settled_digest) else {
+                self.reject_drafts(drafted_by.ok_or_else(|| self.contradicts(&round))?);
+                continue;
             };
-            if !has_inbox || settled.digest() != header.settled_digest {
-                return Err(self.contradicts(&round));
-            }
             self.state.settle(settled, header.settled_root);
             self.state.add_round(header.clone());
             self.catch_up.iter_mut().for_each(|it| _ = it.rounds.remove(&header.round));
             self.write_round(round)?;
+            self.progressed_at = Instant::now();
             // It stays ready for as long as it gets on, so that witnesses are routed to it.
             self.tip.send_modify(|tip| tip.open_since = Instant::now());
         }
         Ok(())
+    }
+
+    /// How the open round was closed. If only a draft says so, it comes with the start that signed that.
+    fn next_round(&self) -> Option<(FinalRound, Option<u64>)> {
+        let open = self.state.open_round();
+        if let Some(round) = self.catch_up.as_ref()?.rounds.get(&open) {
+            return Some((round.clone(), None));
+        }
+        let draft = self.chosen_draft()?;
+        let header = draft.rounds.iter().find(|it| it.round == open)?;
+        // Ed25519 is deterministic, so this is the very signature that may have been released.
+        Some((header.clone().sign(&self.key), Some(draft.started_ns)))
+    }
+
+    fn synced_header(&mut self, height: Height) -> Result<Header, DiskError> {
+        self.disk.sync()?;
+        match height {
+            Height(0) => Ok(Header::genesis(self.state.committees().pinned())),
+            height => self.disk.batches.reader().header(height),
+        }
     }
 
     /// The ledger has signed `round`, and also something that rules it out (G22).

@@ -6,7 +6,7 @@ use futures::{
     executor::block_on,
     future::{Either, select},
 };
-use larkspur_proof::{CertifiedHeader, Committees, Header};
+use larkspur_proof::{CertifiedHeader, Committees, Header, Position};
 use tokio::sync::{mpsc, oneshot};
 
 use super::{Command, Writer};
@@ -15,6 +15,7 @@ use crate::disk::DiskError;
 /// What may be shown once a sync has finished. It is taken when that sync begins.
 struct Covered {
     posted: Header,
+    written: Position,
     certified: Option<Arc<CertifiedHeader>>,
     committees: Arc<Committees>,
     answers: Vec<Box<dyn FnOnce() + Send>>,
@@ -59,6 +60,7 @@ impl Writer {
     fn covered(&mut self) -> Covered {
         Covered {
             posted: self.state.posted().clone(),
+            written: self.state.next_slot(),
             certified: self.certified.clone(),
             committees: self.state.committees().clone(),
             answers: std::mem::take(&mut self.answers),
@@ -66,7 +68,7 @@ impl Writer {
     }
 
     fn show(&mut self, covered: Covered) -> Result<(), DiskError> {
-        let Covered { posted, certified, committees, answers } = covered;
+        let Covered { posted, written, certified, committees, answers } = covered;
         self.committees.send_replace(committees);
         if let Some(newest) = &certified
             && certified != self.tip.borrow().certified
@@ -75,10 +77,15 @@ impl Writer {
         }
         self.tip.send_if_modified(|tip| {
             tip.certified = certified;
-            std::mem::replace(&mut tip.posted, posted) != tip.posted
+            let has_more = std::mem::replace(&mut tip.written, written) != written;
+            std::mem::replace(&mut tip.posted, posted) != tip.posted || has_more
         });
         let wanted = self.finish_catch_up()?;
-        self.tip.send_if_modified(|tip| std::mem::replace(&mut tip.wanted, wanted) != wanted);
+        let lack = self.lack();
+        self.tip.send_if_modified(|tip| {
+            tip.lack = lack;
+            std::mem::replace(&mut tip.wanted, wanted) != wanted
+        });
         let now = self.read_clock();
         self.clock.time_ms(&self.state, now);
         let doubts = self.clock.is_in_doubt();

@@ -156,29 +156,35 @@ class Wanted(_message.Message):
     def __init__(self, round: _Optional[int] = ..., slot: _Optional[_Union[_common_pb2.Position, _Mapping]] = ...) -> None: ...
 
 class WitnessRequest(_message.Message):
-    __slots__ = ("seen", "certified_header", "wait", "wanted", "excerpt")
+    __slots__ = ("seen", "certified_header", "wait", "wanted", "excerpt", "draft", "keeps_drafts")
     SEEN_FIELD_NUMBER: _ClassVar[int]
     CERTIFIED_HEADER_FIELD_NUMBER: _ClassVar[int]
     WAIT_FIELD_NUMBER: _ClassVar[int]
     WANTED_FIELD_NUMBER: _ClassVar[int]
     EXCERPT_FIELD_NUMBER: _ClassVar[int]
+    DRAFT_FIELD_NUMBER: _ClassVar[int]
+    KEEPS_DRAFTS_FIELD_NUMBER: _ClassVar[int]
     seen: Signed
     certified_header: bytes
     wait: bool
     wanted: Wanted
     excerpt: Excerpt
-    def __init__(self, seen: _Optional[_Union[Signed, _Mapping]] = ..., certified_header: _Optional[bytes] = ..., wait: _Optional[bool] = ..., wanted: _Optional[_Union[Wanted, _Mapping]] = ..., excerpt: _Optional[_Union[Excerpt, _Mapping]] = ...) -> None: ...
+    draft: bytes
+    keeps_drafts: bool
+    def __init__(self, seen: _Optional[_Union[Signed, _Mapping]] = ..., certified_header: _Optional[bytes] = ..., wait: _Optional[bool] = ..., wanted: _Optional[_Union[Wanted, _Mapping]] = ..., excerpt: _Optional[_Union[Excerpt, _Mapping]] = ..., draft: _Optional[bytes] = ..., keeps_drafts: _Optional[bool] = ...) -> None: ...
 
 class WitnessResponse(_message.Message):
-    __slots__ = ("newest", "disowned", "posted_header", "excerpt", "wanted")
+    __slots__ = ("newest", "disowned", "posted_header", "excerpt", "wanted", "draft")
     NEWEST_FIELD_NUMBER: _ClassVar[int]
     DISOWNED_FIELD_NUMBER: _ClassVar[int]
     POSTED_HEADER_FIELD_NUMBER: _ClassVar[int]
     EXCERPT_FIELD_NUMBER: _ClassVar[int]
     WANTED_FIELD_NUMBER: _ClassVar[int]
+    DRAFT_FIELD_NUMBER: _ClassVar[int]
     newest: Signed
     disowned: bool
     posted_header: bytes
     excerpt: Excerpt
     wanted: Wanted
-    def __init__(self, newest: _Optional[_Union[Signed, _Mapping]] = ..., disowned: _Optional[bool] = ..., posted_header: _Optional[bytes] = ..., excerpt: _Optional[_Union[Excerpt, _Mapping]] = ..., wanted: _Optional[_Union[Wanted, _Mapping]] = ...) -> None: ...
+    draft: bytes
+    def __init__(self, newest: _Optional[_Union[Signed, _Mapping]] = ..., disowned: _Optional[bool] = ..., posted_header: _Optional[bytes] = ..., excerpt: _Optional[_Union[Excerpt, _Mapping]] = ..., wanted: _Optional[_Union[Wanted, _Mapping]] = ..., draft: _Optional[bytes] = ...) -> None: ...

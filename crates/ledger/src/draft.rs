@@ -1,0 +1,62 @@
+//! What members sync in the place of a round or a receipt that may not leave the ledger yet (G22h).
+
+use larkspur_proof::{
+    Committee, Digest, Domain, Error, NetworkId, Position, Round, RoundHeader, SecretKey,
+    Signature, codec::Codec, codec_of_fields,
+};
+
+const DOMAIN: Domain = Domain::new("larkspur/ledger-draft/v1");
+
+/// The rounds and slots that the ledger has written and not released. It promises nothing, and no proof
+/// can be made of it. Its signature lets an old copy of the ledger take it back from anyone (G22f).
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Draft {
+    /// When the process that signed it started, in Unix nanoseconds. Of two rivals, only the later one
+    /// can have been released.
+    pub(crate) started_ns: u64,
+    /// The unreleased rounds before `end`, in order.
+    pub(crate) rounds: Vec<RoundHeader>,
+    /// The first slot that it says nothing about.
+    pub(crate) end: Position,
+    /// The [chain](crate::excerpt::chain) of the slots before `end`, which stands for all earlier rounds too.
+    pub(crate) digest: Digest,
+    signature: Signature,
+}
+
+codec_of_fields!(Draft { started_ns, rounds, end, digest, signature });
+
+impl Draft {
+    /// So many fit in a witness's file, beside its round and its receipt.
+    pub(crate) const MAX_ROUNDS: u64 = 8;
+
+    pub(crate) fn sign(
+        network: NetworkId,
+        started_ns: u64,
+        rounds: Vec<RoundHeader>,
+        (end, digest): (Position, Digest),
+        ledger: &SecretKey,
+    ) -> Self {
+        let unsigned = Self { started_ns, rounds, end, digest, signature: Signature([0; 64]) };
+        Self { signature: ledger.sign(DOMAIN, &unsigned.message(network)), ..unsigned }
+    }
+
+    pub(crate) fn verify(&self, committee: &Committee) -> Result<(), Error> {
+        let (message, key) = (self.message(committee.network()), committee.file().ledger.key());
+        let good = key.is_some_and(|key| key.verify(DOMAIN, &message, &self.signature));
+        if good { Ok(()) } else { Err(Error::BadSignature("draft")) }
+    }
+
+    fn message(&self, network: NetworkId) -> Vec<u8> {
+        let mut message = network.0.to_vec();
+        self.started_ns.write(&mut message);
+        self.rounds.write(&mut message);
+        self.end.write(&mut message);
+        self.digest.write(&mut message);
+        message
+    }
+
+    /// The last round that it closes, or has a slot of.
+    pub(crate) fn last_round(&self) -> Round {
+        Round(self.end.round.0.saturating_sub((self.end.offset == 0).into()))
+    }
+}

@@ -1,0 +1,131 @@
+//! What a running ledger takes from its archives: the rounds and batches that an old copy lacks (G22f),
+//! and batches that await repair (G17). Members prune whatever an archive has, so nobody else may have them.
+
+use std::{future::pending, sync::Arc, time::Duration};
+
+use futures::{
+    FutureExt, StreamExt,
+    stream::{self, BoxStream},
+};
+use larkspur_api::{Code, Refusal};
+use larkspur_base::Batches;
+use larkspur_proof::{Batch, Height};
+use tokio::time::{sleep, timeout};
+
+use super::{Ledger, writer::Command};
+use crate::stand_in::off_thread;
+
+/// Between attempts that bring nothing. For repairs it doubles up to the second, as a batch may be gone for good.
+const PAUSES: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(30)];
+const BATCHES_IN_A_READ: u32 = 256;
+/// So many batches at most are written with one sync.
+const BATCHES_IN_A_WRITE: u8 = 16;
+/// An archive that gives no batch for this long is asked afresh.
+const READ_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Stands before the archives, where members have the ledger.
+struct NoBatches;
+
+impl Batches for NoBatches {
+    fn read(&self, _: Height, _: u32) -> BoxStream<'static, Result<Batch, Refusal>> {
+        stream::empty().boxed()
+    }
+}
+
+impl Ledger {
+    /// It never ends.
+    pub(super) async fn take_from_archives(self: &Arc<Self>) {
+        if !self.archives.is_empty() {
+            tokio::join!(self.catch_up_from_archives(), self.repair_from_archives());
+        }
+        pending().await
+    }
+
+    async fn catch_up_from_archives(self: &Arc<Self>) {
+        let (mut tip, mut last_failure) = (self.tip.clone(), None);
+        // During the wait after a start, an archive is one more witness (G22b).
+        let is_starting = || self.witnesses.until_started().now_or_never().is_none();
+        loop {
+            let before = tip.borrow().progress();
+            // The archives may have batches without their rounds, which members then bring.
+            _ = self.take_archived_round().await;
+            if tip.borrow().wanted.is_some() {
+                let failure = self.take_archived_batches().await.err();
+                let failure = failure.filter(|it| it.code != Code::CatchingUp);
+                if let Some(refusal) = failure.as_ref().filter(|_| failure != last_failure) {
+                    tracing::info!(%refusal, "the ledger takes no more batches from its archives");
+                }
+                last_failure = failure;
+            }
+            if tip.borrow().progress() == before {
+                sleep(PAUSES[0]).await;
+            }
+            if !is_starting() && tip.wait_for(|tip| tip.wanted.is_some()).await.is_err() {
+                return;
+            }
+        }
+    }
+
+    async fn take_archived_round(self: &Arc<Self>) -> Result<(), Refusal> {
+        let tip = self.tip.borrow().clone();
+        let open = tip.round().next();
+        if self.is_decided(&tip, open) {
+            return Ok(());
+        }
+        let inbox = self.archives.read(|it| async move { it.round(open).await }).await?.inbox;
+        self.ask(|to| Command::Archived(Box::new(inbox), to)).await
+    }
+
+    async fn take_archived_batches(self: &Arc<Self>) -> Result<(), Refusal> {
+        let from = self.tip.borrow().posted.height.next();
+        let batches = self.archives.behind(Arc::new(NoBatches)).read(from, BATCHES_IN_A_READ);
+        let mut reads = batches.ready_chunks(BATCHES_IN_A_WRITE.into());
+        while let Some(reads) =
+            timeout(READ_TIMEOUT, reads.next()).await.or(Err(Code::Unreachable))?
+        {
+            let ledger = self.clone();
+            if off_thread(move || Ok(ledger.batches.free_bytes()?)).await?
+                < self.min_free_disk_bytes
+            {
+                return Err(Code::DiskFull.into());
+            }
+            let mut batches = Vec::new();
+            let read = reads.into_iter().try_for_each(|read| read.map(|batch| batches.push(batch)));
+            let taken = self.ask(|to| Command::Post(batches, to)).await?;
+            let posted = self.tip.borrow().posted.height;
+            self.queued.send_modify(|queued| *queued = posted.max(*queued));
+            taken?;
+            read?;
+        }
+        Ok(())
+    }
+
+    async fn repair_from_archives(self: &Arc<Self>) {
+        let (stores, mut pause) = (&self.batches.stores, PAUSES[0]);
+        loop {
+            sleep(pause).await;
+            let mut below = Height(u64::MAX);
+            while let Some((first, count)) = stores.wanted_below(below, BATCHES_IN_A_WRITE) {
+                for height in (0..count).rev().map(|it| first.plus(it.into())) {
+                    if let Err(refusal) = self.repair_from_archive(height).await {
+                        tracing::debug!(%height, %refusal, "no archive repairs a batch");
+                    }
+                }
+                below = first;
+            }
+            pause =
+                if stores.missing_batches() == 0 { PAUSES[0] } else { PAUSES[1].min(pause * 2) };
+        }
+    }
+
+    async fn repair_from_archive(self: &Arc<Self>, height: Height) -> Result<(), Refusal> {
+        let ledger = self.clone();
+        let digest = off_thread(move || Ok(ledger.batches.header(height)?.digest())).await?;
+        let (batch, ledger) = (self.archives.batch(height, digest).await?, self.clone());
+        off_thread(move || {
+            ledger.verify(&batch.certified)?;
+            Ok(ledger.batches.stores.repair(&[batch])?)
+        })
+        .await
+    }
+}

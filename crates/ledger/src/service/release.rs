@@ -1,0 +1,190 @@
+//! Release (G22h): a round or a receipt leaves the ledger only once a quorum of members has synced its
+//! draft. The wait is bounded, because forcing must work while the committee is silent.
+//!
+//! Rounds and slots form one sequence, in which a round comes after its slots. So one position says how
+//! far that sequence is written, how far a member has synced it, or how far it is released.
+
+use std::{
+    cmp::Reverse,
+    collections::VecDeque,
+    sync::{Arc, Mutex, MutexGuard},
+    time::Duration,
+};
+
+use larkspur_api::{Code, Refusal, server::Connection};
+use larkspur_proof::{Committee, FinalRound, MemberId, Position, Round};
+use tokio::{
+    sync::watch,
+    time::{Instant, timeout_at},
+};
+
+use super::Ledger;
+
+/// The wait is made of this many steps, so that a pause of the ledger uses up only one.
+const STEPS: u32 = 8;
+/// A member that has not called for this long when a wait runs out is no longer waited for.
+const PRESENCE: Duration = Duration::from_secs(2);
+
+/// The position that follows `round` and its slots.
+pub(super) fn end_of(round: Round) -> Position {
+    Position { round: round.next(), offset: 0 }
+}
+
+/// What a member's last call showed.
+#[derive(Clone, Copy)]
+struct Heard {
+    at: Instant,
+    /// It has synced all that is before this position.
+    synced: Position,
+    /// Silence alone does not end this, as the ledger itself may have been paused.
+    is_present: bool,
+    /// A member of version 0.2.0 does not.
+    keeps_drafts: bool,
+}
+
+struct Members {
+    epoch: u64,
+    quorum: usize,
+    /// By member number.
+    heard: Vec<Option<Heard>>,
+    /// Until then, those that have not called yet count as present.
+    expected_until: Instant,
+}
+
+impl Members {
+    fn new(committee: &Committee, expected_until: Instant) -> Self {
+        let heard = vec![None; committee.size()];
+        Self { epoch: committee.epoch(), quorum: committee.quorum(), heard, expected_until }
+    }
+
+    /// How far a quorum has synced, or all the members that are present if they are fewer. `None` if
+    /// none is present.
+    fn synced(&self) -> Option<Position> {
+        let is_expected = Instant::now() < self.expected_until;
+        let mut synced = Vec::from_iter(self.heard.iter().filter_map(|heard| match heard {
+            Some(heard) => heard.is_present.then_some(heard.synced),
+            None => is_expected.then(Position::default),
+        }));
+        synced.sort_unstable_by_key(|&position| Reverse(position));
+        synced.truncate(self.quorum);
+        synced.pop()
+    }
+}
+
+pub(super) struct Release {
+    members: Mutex<Members>,
+    released: watch::Sender<Position>,
+}
+
+impl Release {
+    /// Members are waited for from the start, if they call within `expected`.
+    pub(super) fn new(committee: &Committee, expected: Duration) -> Self {
+        let members = Members::new(committee, Instant::now() + expected).into();
+        Self { members, released: watch::Sender::new(end_of(Round(0))) }
+    }
+
+    /// The rounds and the receipts before this position may leave.
+    pub(super) fn position(&self) -> Position {
+        *self.released.borrow()
+    }
+
+    pub(super) fn subscribe(&self) -> watch::Receiver<Position> {
+        self.released.subscribe()
+    }
+
+    pub(super) fn raise(&self, to: Position) {
+        self.released.send_if_modified(|it| std::mem::replace(it, to.max(*it)) < to);
+    }
+
+    /// Counts only this committee's members from now on, unless a later one has taken over (G26).
+    pub(super) fn seat(&self, committee: &Committee, expected: Duration) {
+        let mut members = self.members();
+        if members.epoch < committee.epoch() {
+            *members = Members::new(committee, Instant::now() + expected);
+        }
+    }
+
+    pub(super) fn hear(&self, epoch: u64, member: MemberId, synced: Position, keeps_drafts: bool) {
+        let mut members = self.members();
+        if epoch == members.epoch {
+            members.heard[member.index()] =
+                Some(Heard { at: Instant::now(), synced, is_present: true, keeps_drafts });
+            // Under the lock, so that a member that has lost its disk no longer counts once it has called.
+            self.raise(members.synced().unwrap_or_default());
+        }
+    }
+
+    /// Whether so many members are of version 0.2.0 that no quorum can sync a draft. That takes more
+    /// than f, so faulty members alone cannot claim it.
+    pub(super) fn awaits_upgrade(&self) -> bool {
+        let members = self.members();
+        let old = members.heard.iter().flatten().filter(|it| !it.keeps_drafts).count();
+        old > members.heard.len() - members.quorum
+    }
+
+    /// Releases all before `overdue`, whether or not members have it.
+    fn stop_waiting_for(&self, overdue: Position) {
+        if overdue > self.position() {
+            tracing::warn!(before = %overdue, "releasing what too few members have synced");
+            let mut members = self.members();
+            members.expected_until = Instant::now();
+            for heard in members.heard.iter_mut().flatten() {
+                heard.is_present &= heard.at.elapsed() < PRESENCE;
+            }
+            self.raise(overdue);
+        }
+    }
+
+    fn members(&self) -> MutexGuard<'_, Members> {
+        self.members.lock().expect("nothing panics while the lock is held")
+    }
+}
+
+impl Ledger {
+    /// Every answer that holds a round or a receipt must first wait here for the position after it.
+    pub(super) async fn until_released(&self, end: Position) -> Result<(), Refusal> {
+        let mut released = self.release.subscribe();
+        tokio::select! {
+            biased;
+            _ = released.wait_for(|&it| it >= end) => Ok(()),
+            () = self.commands.closed() => Err(Code::ShuttingDown.into()),
+        }
+    }
+
+    /// The last round before a position that is `released`, for an answer that cannot wait.
+    pub(super) async fn round_before(
+        self: &Arc<Self>,
+        connection: &Connection,
+        released: Position,
+    ) -> Result<Option<FinalRound>, Refusal> {
+        let (newest, number) = (self.tip.borrow().final_round.clone(), Round(released.round.0 - 1));
+        match newest {
+            _ if number == Round(0) => Ok(None),
+            Some(newest) if newest.header.round > number => {
+                self.blocking(connection, move |ledger| Ok(Some(ledger.rounds.get(number)?))).await
+            }
+            newest => Ok(newest),
+        }
+    }
+
+    /// Releases what no member is present for, or has waited long enough. It ends with the writer.
+    pub(super) async fn release_without_quorum(&self) -> Result<(), Refusal> {
+        // How far the ledger had written at the beginning of each of the last steps.
+        let mut steps = VecDeque::new();
+        loop {
+            if steps.back().is_some_and(|&written| written <= self.release.position()) {
+                steps.clear();
+            }
+            let written = self.tip_when(|tip| tip.written > self.release.position()).await?.written;
+            steps.push_back(written);
+            if self.release.members().synced().is_none() {
+                self.release.raise(written);
+            } else if steps.len() > STEPS as usize {
+                self.release.stop_waiting_for(steps.pop_front().expect("it is not empty"));
+            }
+            let step = self.witnesses.longest_release_delay() / STEPS;
+            let released = timeout_at(Instant::now() + step, self.until_released(written)).await;
+            released.unwrap_or(Ok(()))?;
+        }
+    }
+}

@@ -1,0 +1,177 @@
+//! The answer to a witness: what is released, and for a member its backup (G22e) and a draft (G22h).
+
+use std::{sync::Arc, time::Duration};
+
+use futures::FutureExt;
+use larkspur_api::{Code, Refusal, fair_share::Party, server::Connection};
+use larkspur_proof::{Digest, Position, Round, TxId};
+use tokio::time::{sleep, timeout};
+
+use super::{Ledger, release::end_of, witnesses::Call};
+use crate::{
+    draft::Draft,
+    excerpt::{Excerpt, SignedSlots, Wanted, chain},
+    witness::Seen,
+};
+
+/// How long a witness's call waits for something new.
+const LONGEST_HOLD: Duration = Duration::from_secs(1);
+/// The same for a caller that gets no draft, while there is one. At a change of committee it may be a member
+/// that has yet to call in its new seat (G26), and that the draft waits for.
+const BRIEF_HOLD: Duration = Duration::from_millis(50);
+/// Runs of slots in one answer. At 70 ms a round trip that is 5 MB/s, and G10 allows 2.9 on average.
+const RUNS_IN_AN_ANSWER: usize = 4;
+
+/// The ledger's answer to a witness.
+pub(super) enum Told {
+    News(Box<News>),
+    /// It is catching up (G22f).
+    Lacking(Wanted),
+}
+
+pub(super) struct News {
+    pub(super) newest: Seen,
+    pub(super) draft: Option<Draft>,
+    /// It goes no further than the other two, so a member's memory always covers its backup.
+    pub(super) excerpt: Excerpt,
+    /// The witness must forget what it has shown (G22c).
+    pub(super) disowned: bool,
+}
+
+impl Ledger {
+    /// Answers a witness that has been [heard](Self::hear).
+    pub(super) async fn tell(
+        self: &Arc<Self>,
+        connection: &Connection,
+        call: &Call,
+        is_disowned: bool,
+    ) -> Result<Told, Refusal> {
+        let mut may_hold = call.waits;
+        // A witness takes an answer without the round that its log has absorbed for a mismatch (G22d).
+        // It names that round, unless it shows a later one, which is released if it is not disowned.
+        let absorbed = match &call.header {
+            Some(certified) => certified.header.round(),
+            None => call.seen.number(),
+        };
+        let needed = || end_of(absorbed.min(self.tip.borrow().round()));
+        loop {
+            let answerable = async {
+                self.wait_while_provisional().await?;
+                self.until_released(needed()).await
+            };
+            self.unless_catching_up(answerable).await?;
+            if let Some(wanted) = self.tip.borrow().wanted {
+                return Ok(Told::Lacking(wanted));
+            }
+            // A catch-up has ended just now.
+            if needed() > self.release.position() {
+                continue;
+            }
+            let disowned =
+                is_disowned || self.disowns_draft(connection, call.draft.as_ref()).await?;
+            let news = self.news(connection, call, disowned).await?;
+            let has_more = self.reach_of(news.draft.as_ref()) > self.reach(call);
+            let is_new = disowned || has_more || !news.excerpt.is_empty();
+            if !std::mem::take(&mut may_hold) || is_new {
+                return Ok(Told::News(Box::new(news)));
+            }
+            _ = timeout(LONGEST_HOLD, self.until_news_for(connection.party, call)).await;
+        }
+    }
+
+    /// A member that has a slot's draft is not woken for its receipt, which would cost it a sync.
+    async fn until_news_for(&self, party: Party, call: &Call) {
+        let (mut tip, mut released) = (self.tip.clone(), self.release.subscribe());
+        let (reach, open) = (self.reach(call), call.seen.number().next());
+        let is_told_early = matches!(party, Party::Member(_))
+            && (call.keeps_drafts || self.release.awaits_upgrade());
+        let written = async {
+            _ = tip.wait_for(|tip| tip.written > reach).await;
+            if !is_told_early {
+                sleep(BRIEF_HOLD).await;
+            }
+        };
+        tokio::select! {
+            () = written => {}
+            _ = released.wait_for(|&it| it > reach || it.round > open) => {}
+        }
+    }
+
+    async fn news(
+        self: &Arc<Self>,
+        connection: &Connection,
+        call: &Call,
+        is_disowned: bool,
+    ) -> Result<News, Refusal> {
+        // Until its own wait is over, this may be an old copy.
+        let has_started = matches!(self.wait_for_start_delay().now_or_never(), Some(Ok(())));
+        let is_member = matches!(connection.party, Party::Member(_));
+        let (mut released, written) = (self.release.position(), self.tip.borrow().written);
+        if released > written || (is_member && !call.keeps_drafts && self.release.awaits_upgrade())
+        {
+            released = written;
+        }
+        // One that is disowned empties its backup, and would hold a draft without its transactions.
+        let limit = match is_member && call.keeps_drafts && !is_disowned {
+            true => {
+                written.min(Position { round: released.round.plus(Draft::MAX_ROUNDS), offset: 0 })
+            }
+            false => released,
+        };
+        let wanted = call.wanted.filter(|_| is_member);
+        let round = self.round_before(connection, released).await?;
+        let sign = move |ledger: &Self| {
+            let excerpt = wanted.map(|it| ledger.excerpt(it, released, limit)).unwrap_or_default();
+            let sent = excerpt.slots.last().map(SignedSlots::end).or(wanted.and_then(|it| it.slot));
+            let end = ledger.slots.backed_up(sent, limit).max(released);
+            let draft = (end > released).then(|| ledger.draft(released, end)).transpose()?;
+            let last = released.offset.checked_sub(1).map(|offset| Position { offset, ..released });
+            let sign = |slot| ledger.id_at(slot).map(|id| ledger.receipt(id, slot));
+            let receipt = last.map(sign).transpose()?;
+            // An earlier start may have released all that is written.
+            let newest = Seen { round, receipt, is_complete: has_started && end == written };
+            Ok(News { newest, draft, excerpt, disowned: is_disowned })
+        };
+        self.blocking(connection, sign).await
+    }
+
+    /// The rounds before `released`, and the slots before `end`.
+    fn excerpt(&self, wanted: Wanted, released: Position, end: Position) -> Excerpt {
+        let oldest = released.round.0.saturating_sub(Excerpt::KEPT_ROUNDS).max(1);
+        let rounds = (wanted.round.0.max(oldest)..released.round.0).take(Excerpt::MAX_ROUNDS);
+        // A damaged round must not keep a member from being a witness.
+        let rounds = rounds.filter_map(|round| self.rounds.get(Round(round)).ok()).collect();
+        let (network, mut slots) = (self.committee().network(), Vec::<SignedSlots>::new());
+        for _ in 0..RUNS_IN_AN_ANSWER {
+            let Some(from) = slots.last().map(SignedSlots::end).or(wanted.slot) else { break };
+            slots.extend(self.slots.sign((from, end), network, &self.key));
+        }
+        Excerpt { rounds, slots }
+    }
+
+    fn draft(&self, released: Position, end: Position) -> Result<Draft, Refusal> {
+        let header = |round| Ok::<_, Refusal>(self.rounds.get(Round(round))?.header);
+        let rounds = (released.round.0..end.round.0).map(header).collect::<Result<_, _>>()?;
+        let digest = self.chain_before(end)?.ok_or(Code::Internal)?;
+        let (network, started_ns) = (self.committee().network(), self.witnesses.started_ns);
+        Ok(Draft::sign(network, started_ns, rounds, (end, digest), &self.key))
+    }
+
+    /// The [`chain`] of the slots before a position that is written. `None` if its round has too few.
+    pub(super) fn chain_before(&self, end: Position) -> Result<Option<Digest>, Refusal> {
+        if let Some(digest) = self.slots.digest_before(end) {
+            return Ok(Some(digest));
+        }
+        let inbox = self.rounds.inbox(end.round)?;
+        let (slots, parent) = (inbox.entries.transactions(), inbox.round.header.parent);
+        let slots = slots.get(..end.offset as usize);
+        Ok(slots.map(|it| it.iter().fold(parent, |digest, next| chain(&digest, next))))
+    }
+
+    fn id_at(&self, slot: Position) -> Result<TxId, Refusal> {
+        match self.slots.id_at(slot) {
+            Some(id) => Ok(id),
+            None => Ok(self.rounds.prove(slot.round, slot.offset)?.ok_or(Code::Internal)?.id),
+        }
+    }
+}

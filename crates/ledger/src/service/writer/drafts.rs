@@ -1,0 +1,84 @@
+//! The drafts that an old copy has been shown, and that reach beyond it (G22f).
+//!
+//! A draft may have been released, so the copy takes it back. But it may also be one that an earlier
+//! catch-up went on without, or its holder may withhold its transactions. So unlike a round or a receipt,
+//! it is taken last, never stops the ledger, and is given up if a quorum is without it.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use larkspur_proof::{MemberId, Position};
+
+use super::Writer;
+use crate::{disk::DiskError, draft::Draft};
+
+/// A catch-up that has taken nothing for this long has all that its witnesses offer. Each calls every 250 ms.
+const LULL: Duration = Duration::from_secs(2);
+
+/// An epoch and one of its members. All other callers count as one, which bounds the drafts in memory.
+pub(in crate::service) type Holder = Option<(u64, MemberId)>;
+
+/// The members that have called, once the ledger has waited long enough for the others.
+#[derive(Clone, Copy)]
+pub(in crate::service) struct Turnout {
+    pub(in crate::service) epoch: u64,
+    /// How many more they are than a quorum.
+    pub(in crate::service) beyond_quorum: usize,
+}
+
+#[derive(Default)]
+pub(super) struct Drafts(BTreeMap<Holder, Draft>);
+
+fn rank(draft: &Draft) -> (u64, Position) {
+    (draft.started_ns, draft.end)
+}
+
+impl Drafts {
+    fn beyond(&self, next: Position) -> impl Iterator<Item = (&Holder, &Draft)> {
+        self.0.iter().filter(move |(_, draft)| draft.end > next)
+    }
+}
+
+impl Writer {
+    /// Catches up with a draft that is beyond the directories, unless they have gone on without it.
+    pub(super) fn note_draft(&mut self, holder: Holder, draft: Draft) -> Result<(), DiskError> {
+        let has = self.state.next_slot();
+        let has_gone_on = self.catch_up.is_none() && (self.has_signed || self.turnout.is_some());
+        if draft.end <= has || has_gone_on {
+            return Ok(());
+        }
+        if self.catch_up.is_none() {
+            tracing::error!(%has, drafted = %draft.end, "the directories are an old copy: catching up");
+            self.begin_catch_up()?;
+        }
+        if self.drafts.0.get(&holder).is_none_or(|it| it.end <= has || rank(it) < rank(&draft)) {
+            self.drafts.0.insert(holder, draft);
+        }
+        self.restore_rounds()
+    }
+
+    /// The draft to take back now: that of the latest start, once members have shown theirs, and have
+    /// no more to offer of what they know to be released.
+    pub(super) fn chosen_draft(&self) -> Option<&Draft> {
+        let (catch_up, next) = (self.catch_up.as_ref()?, self.state.next_slot());
+        let is_due = next >= catch_up.target.next_slot() || catch_up.has_had_lull;
+        let drafts = self.drafts.beyond(next).map(|(_, draft)| draft);
+        drafts.max_by_key(|it| rank(it)).filter(|_| is_due && self.turnout.is_some())
+    }
+
+    /// Forgets the drafts of a start that does not continue the directories.
+    pub(super) fn reject_drafts(&mut self, started_ns: u64) {
+        self.drafts.0.retain(|_, draft| draft.started_ns != started_ns);
+    }
+
+    pub(super) fn is_in_lull(&self) -> bool {
+        self.turnout.is_some() && self.progressed_at.elapsed() >= LULL
+    }
+
+    /// Whether a draft keeps the catch-up from ending. What was released in time was synced by a quorum,
+    /// so it cannot be that another quorum is without it.
+    pub(super) fn awaits_draft(&self, turnout: Turnout) -> bool {
+        let holders = || self.drafts.beyond(self.state.next_slot()).map(|(holder, _)| *holder);
+        let members = holders().flatten().filter(|&(epoch, _)| epoch == turnout.epoch).count();
+        members > turnout.beyond_quorum || (holders().next().is_some() && !self.is_in_lull())
+    }
+}
