@@ -138,7 +138,7 @@ async fn outcomes(
     let decoded = transactions.into_iter().map(|text| from_base64(&text).map(Bytes::from));
     let transactions = decoded.collect::<Result<Vec<_>, _>>()?;
     headers.remove(larkspur_api::HEARTBEATS_HEADER);
-    let mut stream = Stream::new(shared, connection, &headers);
+    let mut stream = Stream::new(shared.clone(), connection.clone(), &headers);
     stream.submit(&transactions, kind);
     let (mut outcomes, deadline) =
         (vec![None; transactions.len()], Instant::now() + SUBMIT_TIMEOUT);
@@ -163,5 +163,18 @@ async fn outcomes(
             }
         }
     }
-    Ok(outcomes.into_iter().map(|it| it.unwrap_or_else(|| Err(Code::Pending.into()))).collect())
+    let pending = || Err(Code::Pending.into());
+    let mut outcomes = Vec::from_iter(outcomes.into_iter().map(|it| it.unwrap_or_else(pending)));
+    if !stream.has_unchecked || outcomes.iter().all(Result::is_err) {
+        return Ok(outcomes);
+    }
+    // An id does not cover the signature. With a bad one inside, the file would not verify.
+    let committee = shared.committee();
+    let leave_out_damaged = move || {
+        for confirmed in outcomes.iter_mut().flatten() {
+            confirmed.transaction.take_if(|it| it.verify(&committee).is_err());
+        }
+        Ok(outcomes)
+    };
+    connection.work(leave_out_damaged).await
 }

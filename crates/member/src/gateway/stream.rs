@@ -32,6 +32,8 @@ pub(super) struct Stream {
     answered: u64,
     /// By how many its malformed transactions have lately outnumbered the others.
     excess_malformed: u32,
+    /// Whether any of its transactions is answered by its id, with no check of its signature.
+    pub(super) has_unchecked: bool,
     /// When the next heartbeat is due, if the client has asked for them.
     heartbeat_at: Option<tokio::time::Instant>,
 }
@@ -50,6 +52,7 @@ impl Stream {
             received: 0,
             answered: 0,
             excess_malformed: 0,
+            has_unchecked: false,
             heartbeat_at,
         };
         if let Some(token) = headers.get(AUTHORIZATION).and_then(|it| token::bearer(it.as_bytes()))
@@ -115,6 +118,7 @@ impl Stream {
         }
         let diverted = resubmissions::divert(shared, connection, &mut queued);
         if diverted.transactions > 0 {
+            self.has_unchecked = true;
             shared.intake.divert(route, diverted);
         }
         let too_late = shared.intake.enqueue(route, queued).into_iter();

@@ -122,6 +122,20 @@ async fn a_post_of_many_answers_each_in_the_order_sent() {
 }
 
 #[tokio::test]
+async fn a_repeat_with_a_damaged_signature_gets_a_proof_that_verifies() {
+    let mut rig = Rig::new();
+    let (to, sent) = (rig.gateway.api_address(), rig.transactions(1));
+    rig.certify(&sent);
+    rig.pass_ms(1).await;
+    let (_, answers) = post_many(to, vec![forged(&sent[0]).to_bytes(), sent[0].to_bytes()]).await;
+    let committee = rig.fixture.committee.clone();
+    for (number, inside) in [(0, None), (1, Some(&sent[0]))] {
+        let file: Preconfirmation = decode(&answers[number]["preconfirmation"]);
+        assert_eq!((file.verify(&committee), file.transaction.as_ref()), (Ok(at(0, 0)), inside));
+    }
+}
+
+#[tokio::test]
 async fn a_post_that_asks_for_heartbeats_gets_its_answer() {
     let mut rig = Rig::new();
     let sent = rig.transactions(1);

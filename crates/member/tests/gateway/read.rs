@@ -196,7 +196,11 @@ async fn a_transaction_whose_batch_is_pruned_is_said_to_have_a_position() {
     let mut stream = rig.stream().await;
     stream.send(&sent).await;
     assert_eq!(stream.outcomes().await, [Err(Code::AlreadySequenced)]);
-    assert_eq!(lookup(&rig, id(sent[0].id())).await, Err(Code::AlreadySequenced));
+    let mut mistyped = sent[0].id().to_bytes();
+    *mistyped.last_mut().unwrap() ^= 1;
+    for asked in [Codec::from_bytes(mistyped).unwrap(), *sent[0].id()] {
+        assert_eq!(lookup(&rig, id(&asked)).await, Err(Code::Pruned));
+    }
 }
 
 #[tokio::test]
