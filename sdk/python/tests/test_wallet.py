@@ -121,6 +121,20 @@ def test_a_forced_proof_gives_only_a_bound_on_a_payment_that_members_may_sequenc
     assert sale.position != slot and str(sale.position) == f"{slot} or earlier"
 
 
+async def test_a_payment_whose_proof_is_damaged_is_listed_and_kept_again(it):
+    damaged = bytearray((await it.wallet.pay("k", it.payload)).proof.encoded)
+    damaged[100] ^= 1
+    (it.dir / "6b.0.proof").write_bytes(damaged)
+    assert it.wallet.unfinished() == {"k": it.payload}
+    await it.ends(Paid, await it.wallet.pay("k", it.payload))
+
+
+def test_a_transaction_does_not_keep_its_callers_buffer():
+    signed = KEY.sign(COMMITTEES["of_4"], reused := bytearray(b"pay 5"))
+    reused[-1:] = b"9"
+    assert signed.payload == b"pay 5"
+
+
 KILLED = """
 import asyncio, os, signal, sys
 from larkspur import Client, Committee, SenderKey, Wallet

@@ -21,6 +21,8 @@ const MAX_KEY_BYTES = 100;
 const CANCELLED = utf8ToBytes("cancelled\n");
 /** Before a refused transaction is sent again, and before the ledger is first asked for its fate. */
 const PAUSE_MS = 1_000;
+/** These say nothing against a proof. */
+const UNDECIDED = ["needs_chain", "wrong_epoch"];
 const MAX_TIMER_MS = 2 ** 31 - 1;
 
 export type Payment =
@@ -102,7 +104,7 @@ export class Wallet {
    * number, and has at most 100 bytes. With another payload it throws `key_reused`.
    */
   pay(key: string, payload: Uint8Array | string, options: CallOptions = {}): Promise<Payment> {
-    return this.#run(key, { payload, isForced: false }, options);
+    return this.#run(key, { payload: copyOf(payload), isForced: false }, options);
   }
 
   /** Like `pay`, but past the committee, even after `pay` with that key. It takes a round of the ledger. */
@@ -114,7 +116,7 @@ export class Wallet {
     if (this.#client.committee.ledger.contract) {
       throw new TypeError("on Ethereum, an account must send the transaction's forcingCall");
     }
-    return this.#run(key, { payload, isForced: true }, options);
+    return this.#run(key, { payload: copyOf(payload), isForced: true }, options);
   }
 
   /**
@@ -131,11 +133,10 @@ export class Wallet {
     const found = [];
     for (const name of [...names].sort()) {
       const [, stem, attempt] = /^((?:[0-9a-f]{2})+)\.(\d+)\.lktx$/.exec(name) ?? [];
-      const isOver = [`${attempt}.proof`, `${Number(attempt) + 1}.lktx`].some((end) =>
-        names.has(`${stem}.${end}`),
-      );
-      const saved = stem && !isOver && (await this.#store.read(name));
-      const transaction = saved && this.#decode(name, saved);
+      if (!stem || names.has(`${stem}.${Number(attempt) + 1}.lktx`)) continue;
+      const saved = await this.#store.read(name);
+      if (!saved || (await this.#seemsPaid(`${stem}.${attempt}`, saved))) continue;
+      const transaction = this.#decode(name, saved);
       if (transaction) found.push({ key: keyOf(stem), payload: transaction.payload });
     }
     return found;
@@ -156,15 +157,12 @@ export class Wallet {
         const transaction = await this.#claim(`${stem}.${attempt}.lktx`, order);
         if (!transaction) return { status: "cancelled" };
         if (await this.#store.read(`${stem}.${attempt + 1}.lktx`)) continue;
-        const proofName = `${stem}.${attempt}.proof`;
-        const saved = await this.#savedProof(proofName, transaction);
+        const saved = await this.#savedProof(`${stem}.${attempt}`, transaction);
         if (saved) return withJson({ status: "paid", ...saved });
         const found = await this.#decide(transaction, order, call);
         if (found && found !== "dead") {
-          // Another caller's proof may have been saved first.
-          const isOurs = equalBytes(await this.#store.create(proofName, found.proof), found.proof);
-          const first = isOurs ? found : await this.#savedProof(proofName, transaction);
-          return withJson({ status: "paid", ...(first ?? found) });
+          const first = await this.#save(`${stem}.${attempt}`, found);
+          return withJson({ status: "paid", ...first });
         }
         signal?.throwIfAborted();
         // If our clock says that it still lives, the clock is behind, and a new one would die too.
@@ -209,17 +207,46 @@ export class Wallet {
     }
   }
 
+  async *#proofs(attempt: string): AsyncGenerator<Uint8Array, void> {
+    for (let copy = 0, proof; (proof = await this.#store.read(proofName(attempt, copy))); copy++) {
+      yield proof;
+    }
+  }
+
+  #verify(proof: Uint8Array, { sender, payload, bytes }: Transaction): Paid | ProofError {
+    const expected = { sender, payload, transaction: bytes };
+    return orFlaw(() => verifyPayment(this.#ledger.committees, proof, expected));
+  }
+
   /** A proof that cannot be verified offline is merely fetched again. */
-  async #savedProof(name: string, transaction: Transaction): Promise<Paid | undefined> {
-    const [proof, { sender, payload, bytes }] = [await this.#store.read(name), transaction];
-    try {
-      return (
-        proof &&
-        verifyPayment(this.#ledger.committees, proof, { sender, payload, transaction: bytes })
-      );
-    } catch (error) {
-      if (error instanceof ProofError) return undefined;
-      throw error;
+  async #savedProof(attempt: string, transaction: Transaction): Promise<Paid | undefined> {
+    for await (const proof of this.#proofs(attempt)) {
+      const paid = this.#verify(proof, transaction);
+      if (!(paid instanceof ProofError)) return paid;
+    }
+    return undefined;
+  }
+
+  /** Whether the attempt has a proof that is not known to be damaged. */
+  async #seemsPaid(attempt: string, saved: Uint8Array): Promise<boolean> {
+    for await (const proof of this.#proofs(attempt)) {
+      const transaction = orFlaw(() => verifyTransaction(this.#client.committee, saved));
+      if (transaction instanceof ProofError) return true;
+      const paid = this.#verify(proof, transaction);
+      if (!(paid instanceof ProofError) || UNDECIDED.includes(paid.code)) return true;
+    }
+    return false;
+  }
+
+  /** Saves a proof after any that do not verify. Another caller's may have been saved first. */
+  async #save(attempt: string, ours: Paid): Promise<Paid> {
+    for (let copy = 0; ; copy++) {
+      const saved = await this.#store.create(proofName(attempt, copy), ours.proof);
+      if (equalBytes(saved, ours.proof)) return ours;
+      const first = this.#verify(saved, ours.transaction);
+      if (!(first instanceof ProofError)) return first;
+      // Otherwise every call would add one more that cannot be verified offline.
+      if (this.#verify(ours.proof, ours.transaction) instanceof ProofError) return ours;
     }
   }
 
@@ -280,6 +307,24 @@ export class Wallet {
     if (fate.status === "dead") return fate.status;
     return paidBy(transaction, fate.inclusion);
   }
+}
+
+function orFlaw<T>(verify: () => T): T | ProofError {
+  try {
+    return verify();
+  } catch (error) {
+    if (error instanceof ProofError) return error;
+    throw error;
+  }
+}
+
+/** A later attempt signs it again, and the caller may have reused its array by then. */
+function copyOf(payload: Uint8Array | string): Uint8Array | string {
+  return ArrayBuffer.isView(payload) ? new Uint8Array(payload) : payload;
+}
+
+function proofName(attempt: string, copy: number): string {
+  return copy === 0 ? `${attempt}.proof` : `${attempt}.${copy}.proof`;
 }
 
 function ledgerOf({ committees, options: { ledgerUrl, ethereumUrl } }: Client): Ledger {

@@ -120,6 +120,22 @@ describe("a payment is made at most once", { concurrency: 4 }, () => {
     return first;
   });
 
+  story("with the payload that the call was given", async ({ wallet, faulty, payload }) => {
+    await assert.rejects(faulty(crash, 1).pay("k", payload), /crash/);
+    const reused = Buffer.from(payload);
+    const paying = wallet.pay("k", reused, { timeoutMs: 120_000 });
+    reused.fill("x");
+    return expect("paid", await paying);
+  });
+
+  story("and kept again after its proof is damaged", async ({ wallet, payload, dir }) => {
+    const damaged = Buffer.from((await wallet.pay("k", payload)).proof);
+    damaged[100] ^= 1;
+    fs.writeFileSync(join(dir, "6b.0.proof"), damaged);
+    assert.equal((await wallet.unfinished()).length, 1);
+    return expect("paid", await wallet.pay("k", payload));
+  });
+
   story("after a crash before it was sent", async ({ wallet, faulty, payload }) => {
     await assert.rejects(faulty(crash).pay("k", payload), /crash/);
     return expect("paid", await wallet.pay("k", payload));

@@ -209,3 +209,15 @@ fn a_forced_proof_gives_an_exact_position_only_to_a_ledger_only_payment() {
         assert_eq!(paid.position.to_string(), said);
     }
 }
+
+#[tokio::test]
+async fn a_payment_whose_proof_is_damaged_is_listed_and_kept_again() {
+    let customer = Customer::new().await;
+    let wallet = customer.wallet();
+    let Ok(Payment::Paid(paid)) = wallet.pay("k", b"pay 5").await else { panic!("not paid") };
+    let mut damaged = paid.proof.to_vec();
+    damaged[100] ^= 1;
+    fs::write(customer.dir.path().join("6b.0.proof"), damaged).unwrap();
+    assert_eq!(wallet.unfinished().await.unwrap().len(), 1);
+    customer.assert_paid_once(wallet.pay("k", b"pay 5").await).await;
+}

@@ -11,7 +11,7 @@ use std::{
 
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use larkspur_api::{Refusal, Retry};
-use larkspur_proof::{SecretKey, Transaction, TransactionDraft, Via, codec::Codec};
+use larkspur_proof::{Error as Flaw, SecretKey, Transaction, TransactionDraft, Via, codec::Codec};
 use tokio::time::{Instant, sleep, timeout};
 
 use self::directory::Directory;
@@ -120,9 +120,9 @@ impl Wallet {
     pub async fn unfinished(&self) -> Result<BTreeMap<String, Vec<u8>>, WalletError> {
         let (names, mut found) = (BTreeSet::from_iter(self.files.names().await?), BTreeMap::new());
         for (name, (key, attempt)) in names.iter().filter_map(|it| Some((it, parse_name(it)?))) {
-            let later = [proof_name(&key, attempt), attempt_name(&key, attempt.saturating_add(1))];
-            if !later.iter().any(|it| names.contains(it))
+            if !names.contains(&attempt_name(&key, attempt.saturating_add(1)))
                 && let Some(saved) = self.files.read(name).await?
+                && !self.seems_paid(&key, attempt, &saved).await?
                 && let Some(transaction) = self.decode(name, saved)?
             {
                 found.insert(key, transaction.payload().to_vec());
@@ -143,19 +143,15 @@ impl Wallet {
             if self.files.read(&attempt_name(key, attempt + 1)).await?.is_some() {
                 continue;
             }
-            if let Some(paid) = self.saved_proof(&proof_name(key, attempt), &transaction).await? {
+            // A proof that cannot be verified offline is merely fetched again.
+            let proofs = self.proofs(key, attempt).await?;
+            if let Some(paid) = proofs.iter().find_map(|it| self.verify(it, &transaction).ok()) {
                 return Ok(Payment::Paid(paid));
             }
             let left = self.client.network.options.deadline.saturating_sub(began.elapsed());
             match timeout(left, self.decide(&transaction, order, &mut last_refusal)).await {
                 Ok(Some(Decision::Paid(paid))) => {
-                    let name = proof_name(key, attempt);
-                    if self.files.create(&name, &paid.proof).await? == paid.proof {
-                        return Ok(Payment::Paid(paid));
-                    }
-                    // Another caller's proof was saved first.
-                    let first = self.saved_proof(&name, &transaction).await?;
-                    return Ok(Payment::Paid(first.unwrap_or(paid)));
+                    return Ok(Payment::Paid(self.save(key, attempt, paid).await?));
                 }
                 // If our clock says that it still lives, it is behind, and a new one would die too.
                 Ok(Some(Decision::Dead))
@@ -194,13 +190,54 @@ impl Wallet {
             .map_err(|flaw| WalletError::Damaged(self.files.path_of(name), flaw))
     }
 
-    /// A proof that cannot be verified offline is merely fetched again.
-    async fn saved_proof(&self, name: &str, saved: &Transaction) -> io::Result<Option<Paid>> {
-        let Some(proof) = self.files.read(name).await? else { return Ok(None) };
+    async fn proofs(&self, key: &str, attempt: u64) -> io::Result<Vec<Vec<u8>>> {
+        let mut proofs = Vec::new();
+        while let Some(proof) = self.files.read(&proof_name(key, attempt, proofs.len())).await? {
+            proofs.push(proof);
+        }
+        Ok(proofs)
+    }
+
+    fn verify(&self, proof: &[u8], saved: &Transaction) -> Result<Paid, Flaw> {
         let expected = ExpectedPayment { sender: None, payload: saved.payload() };
-        let committees = self.client.network.certificates.committees();
-        let paid = expected.verify(&committees, &proof, Some(saved.bytes())).ok();
-        Ok(paid.filter(|it| it.transaction.id() == saved.id()))
+        let paid = expected.verify(&self.client.committees(), proof, Some(saved.bytes()))?;
+        (paid.transaction.id() == saved.id())
+            .then_some(paid)
+            .ok_or(Flaw::Mismatch("the transaction"))
+    }
+
+    /// Whether the attempt has a proof that is not known to be damaged.
+    async fn seems_paid(&self, key: &str, attempt: u64, saved: &[u8]) -> io::Result<bool> {
+        let (proofs, committee) =
+            (self.proofs(key, attempt).await?, self.client.network.certificates.newest());
+        let saved = Transaction::from_bytes(saved.to_vec()).ok();
+        let Some(saved) = saved.filter(|it| it.verify(&committee).is_ok()) else {
+            return Ok(!proofs.is_empty());
+        };
+        Ok(proofs.iter().any(|proof| {
+            matches!(
+                self.verify(proof, &saved),
+                Ok(_) | Err(Flaw::NeedsChain | Flaw::WrongEpoch { .. })
+            )
+        }))
+    }
+
+    /// Saves a proof after any that do not verify. Another caller's may have been saved first.
+    async fn save(&self, key: &str, attempt: u64, ours: Paid) -> io::Result<Paid> {
+        for copy in 0.. {
+            let saved = self.files.create(&proof_name(key, attempt, copy), &ours.proof).await?;
+            if saved == ours.proof {
+                break;
+            }
+            if let Ok(first) = self.verify(&saved, &ours.transaction) {
+                return Ok(first);
+            }
+            // Otherwise every call would add one more that cannot be verified offline.
+            if self.verify(&ours.proof, &ours.transaction).is_err() {
+                break;
+            }
+        }
+        Ok(ours)
     }
 
     /// Sends the transaction while it asks for its fate, until either decides or both have given up.
@@ -280,8 +317,11 @@ fn attempt_name(key: &str, attempt: u64) -> String {
     format!("{}.{attempt}.lktx", hex::encode(key))
 }
 
-fn proof_name(key: &str, attempt: u64) -> String {
-    format!("{}.{attempt}.proof", hex::encode(key))
+fn proof_name(key: &str, attempt: u64, copy: usize) -> String {
+    match copy {
+        0 => format!("{}.{attempt}.proof", hex::encode(key)),
+        _ => format!("{}.{attempt}.{copy}.proof", hex::encode(key)),
+    }
 }
 
 /// The inverse of [`attempt_name`].

@@ -139,7 +139,8 @@ class SenderKey:
                 "a transaction cannot be both ledger-only and committee-only or ordered"
             )
         flags = _LEDGER_ONLY if ledger_only else _COMMITTEE_ONLY if committee_only else 0
-        data = payload
+        # A copy, unless it is `bytes`, as the caller may reuse its buffer.
+        data = payload = b"" + payload
         if after is not None:
             if len(after) != ID_BYTES:
                 raise ValueError("after must be a transaction's id, which has 40 bytes")

@@ -4,6 +4,7 @@ import asyncio
 import os
 import re
 import time
+from collections.abc import Iterator
 from contextlib import suppress
 from dataclasses import dataclass
 from itertools import count
@@ -89,10 +90,13 @@ class Wallet:
         for name in sorted(names):
             if match := re.fullmatch(r"((?:[0-9a-f]{2})+)\.([0-9]+)\.lktx", name):
                 stem, attempt = match[1], int(match[2])
-                if names.isdisjoint((f"{stem}.{attempt}.proof", f"{stem}.{attempt + 1}.lktx")):
-                    transaction = self._decode(name, self._files.read(name) or b"")
-                    if transaction:
-                        found[bytes.fromhex(stem).decode()] = transaction.payload
+                if f"{stem}.{attempt + 1}.lktx" in names:
+                    continue
+                saved = self._files.read(name) or b""
+                if self._seems_paid(f"{stem}.{attempt}", saved):
+                    continue
+                if transaction := self._decode(name, saved):
+                    found[bytes.fromhex(stem).decode()] = transaction.payload
         return found
 
     async def _run(self, key: str, call: _Call) -> Payment:
@@ -108,18 +112,16 @@ class Wallet:
                 return Cancelled()
             if self._files.read(f"{stem}.{attempt + 1}.lktx") is not None:
                 continue
-            proof_name, found = f"{stem}.{attempt}.proof", None
-            if paid := self._saved_proof(proof_name, transaction):
-                return paid
+            for proof in self._proofs(f"{stem}.{attempt}"):
+                # One that cannot be verified offline is merely fetched again.
+                if isinstance(paid := self._verify(proof, transaction), Paid):
+                    return paid
+            found = None
             with suppress(TimeoutError):
                 async with asyncio.timeout_at(deadline):
                     found = await self._decide(transaction, call)
             if isinstance(found, Paid):
-                ours = found.proof.encoded
-                if await asyncio.to_thread(self._files.create, proof_name, ours) == ours:
-                    return found
-                # Another caller's proof was saved first.
-                return self._saved_proof(proof_name, transaction) or found
+                return await asyncio.to_thread(self._save, f"{stem}.{attempt}", found)
             # If our clock says that it still lives, it is behind, and a new one would die too.
             is_clock_behind = call.payload is not None and transaction.expiry_ms > _now_ms()
             if found is None or is_clock_behind:
@@ -145,14 +147,43 @@ class Wallet:
             path = self._files.path / name
             raise DamagedWallet(f"{path} is damaged, or is another network's: {error}") from None
 
-    def _saved_proof(self, name: str, saved: Transaction) -> Paid | None:
-        """A proof that cannot be verified offline is merely fetched again."""
-        if proof := self._files.read(name):
-            with suppress(Invalid):
-                return self._client.verifier.payment(
-                    proof, sender=saved.sender, payload=saved.payload, transaction=saved.encoded
-                )
-        return None
+    def _proofs(self, attempt: str) -> Iterator[bytes]:
+        for name in _proof_names(attempt):
+            if (proof := self._files.read(name)) is None:
+                return
+            yield proof
+
+    def _verify(self, proof: bytes, saved: Transaction) -> Paid | Invalid:
+        try:
+            return self._client.verifier.payment(
+                proof, sender=saved.sender, payload=saved.payload, transaction=saved.encoded
+            )
+        except Invalid as flaw:
+            return flaw
+
+    def _seems_paid(self, attempt: str, saved: bytes) -> bool:
+        """Whether the attempt has a proof that is not known to be damaged."""
+        for proof in self._proofs(attempt):
+            try:
+                paid = self._verify(proof, self._client.verifier.transaction(saved))
+            except Invalid:
+                return True
+            if isinstance(paid, Paid) or paid.code in ("needs_chain", "wrong_epoch"):
+                return True
+        return False
+
+    def _save(self, attempt: str, ours: Paid) -> Paid:
+        """Saves a proof after any that do not verify. Another caller's may have come first."""
+        encoded = ours.proof.encoded
+        for name in _proof_names(attempt):
+            if (saved := self._files.create(name, encoded)) == encoded:
+                break
+            if isinstance(first := self._verify(saved, ours.transaction), Paid):
+                return first
+            # Otherwise every call would add one more that cannot be verified offline.
+            if isinstance(self._verify(encoded, ours.transaction), Invalid):
+                break
+        return ours
 
     async def _decide(self, transaction: Transaction, call: _Call) -> Paid | Dead | None:
         """Sends the transaction while it asks for its fate, until either decides or both end."""
@@ -203,6 +234,10 @@ class Wallet:
             fate = await self._client.wait_fate(transaction)
             return fate if isinstance(fate, Dead) else Paid(transaction, fate.proof)
         return None
+
+
+def _proof_names(attempt: str) -> Iterator[str]:
+    return (f"{attempt}.{copy}.proof" if copy else f"{attempt}.proof" for copy in count())
 
 
 def _now_ms() -> int:
