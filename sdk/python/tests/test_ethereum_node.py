@@ -1,6 +1,8 @@
 """What the SDK makes of an Ethereum node's answers."""
 
+import asyncio
 import json
+import threading
 
 import pytest
 from conftest import ROOT
@@ -39,3 +41,18 @@ async def test_only_a_whole_answer_shows_that_there_is_no_slot(
         else:
             with pytest.raises(Refusal, match="no whole answer"):
                 await client.fate(exit_)
+
+
+async def test_a_node_that_hangs_leaves_the_programs_threads_free(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    answers = threading.Event()
+    monkeypatch.setattr(EthereumNode, "_post", lambda *_: answers.wait() and b"")
+    node = EthereumNode(COMMITTEE.contract, "http://127.0.0.1:0", 600)
+    calls = asyncio.gather(*[node.newest() for _ in range(100)], return_exceptions=True)
+    try:
+        await asyncio.sleep(0)
+        await asyncio.wait_for(asyncio.to_thread(answers.set), 30)
+    finally:
+        answers.set()
+        await calls

@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from http.client import HTTPConnection, HTTPException, HTTPSConnection
 from typing import Any
@@ -19,6 +20,8 @@ _ROUND_HEADER_BYTES = 216
 # An offset, a length and the padded header.
 _NEWEST_ROUND_BYTES = 9 * _WORD_BYTES
 _MAX_ANSWER_BYTES = 1 << 20
+# Further calls wait for one of these, within their own time limit.
+_MAX_CALLS_AT_ONCE = 16
 
 
 class EthereumNode:
@@ -28,6 +31,8 @@ class EthereumNode:
         self._contract, self._url, self._timeout_s = contract, urlsplit(url), timeout_s
         if self._url.scheme not in ("http", "https") or "@" in self._url.netloc:
             raise ValueError("ethereum_url must begin with http:// or https://, and name no user")
+        # Its own, so that a node that hangs holds up nothing else in the program.
+        self._threads = ThreadPoolExecutor(_MAX_CALLS_AT_ONCE, "larkspur-ethereum")
 
     async def digest(self, round_: int) -> bytes:
         """Raises `catching_up` if the round is not final at this node, which blames nobody."""
@@ -74,9 +79,11 @@ class EthereumNode:
     async def _ask(self, method: str, *params: object) -> Any:
         body = json.dumps({"jsonrpc": "2.0", "id": 1, "method": method, "params": params})
         try:
-            answer = json.loads(await asyncio.to_thread(self._post, body))
+            async with asyncio.timeout(self._timeout_s):
+                posted = await asyncio.wrap_future(self._threads.submit(self._post, body))
+            answer = json.loads(posted)
         except (OSError, HTTPException, ValueError) as error:
-            raise Refusal("unreachable", f"the Ethereum node gives no answer: {error}") from None
+            raise Refusal("unreachable", f"the Ethereum node gives no answer: {error!r}") from None
         if not isinstance(answer, dict) or answer.get("result") is None:
             raise Refusal("unreachable", f"the Ethereum node says: {answer!s:.300}")
         return answer["result"]
