@@ -82,11 +82,11 @@ impl Args {
         user::require_network(&transaction, client.committee())?;
         let held = Preconfirmation::from_bytes(bytes).ok();
         if let Some(held) = &held {
-            if self.proof.is_none() && held.header().epoch > client.committees().newest().epoch() {
-                // If that fails, verifying the file says what is missing.
-                _ = client.refresh_committees().await;
+            let inclusion = Inclusion::Certified(held.clone());
+            if self.proof.is_none() {
+                user::learn_epoch_of(&inclusion, client).await?;
             }
-            user::verify_proof(path, &Inclusion::Certified(held.clone()), client).await?;
+            user::verify_proof(path, &inclusion, client).await?;
         }
         Ok((transaction, held))
     }

@@ -683,6 +683,18 @@ fn no_command_believes_a_transaction_that_is_in_the_preconfirmation_of_another()
     }
 }
 
+#[test]
+fn a_later_epochs_proof_is_not_called_false_because_no_server_answers() {
+    let (shop, payment) = (Shop::new(), Fixture::new(4).transaction(0, 9));
+    let mut log = shop.fixture.log();
+    log.close(2, &shop.fixture.successor(4..8, |_| {}));
+    let held = log.append(3, vec![payment.clone()]).preconfirmation(0).unwrap();
+    shop.write("later", Preconfirmation { transaction: Some(payment), ..held }.to_bytes());
+    for command in ["status", "fate", "receipt", "upgrade"] {
+        shop.assert_fails(&format!("{command} later"), 1, "unreachable");
+    }
+}
+
 /// As Windows PowerShell writes a command's output to a file.
 fn utf16(text: &str) -> Vec<u8> {
     format!("\u{feff}{text}").encode_utf16().flat_map(u16::to_le_bytes).collect()

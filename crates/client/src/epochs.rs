@@ -81,17 +81,31 @@ impl Network {
     }
 
     /// Asks whoever has shown a header of `epoch` for closing proofs, if that is not known yet.
-    pub async fn catch_up(&self, epoch: u64, source: Channel) {
+    /// It fails if they do not come, as that says nothing of the header.
+    pub async fn catch_up(&self, epoch: u64, source: Channel) -> Result<(), Error> {
         let newest = self.certificates.newest().epoch();
-        if epoch > newest {
-            _ = self.ask(source, newest).await;
+        if epoch <= newest {
+            return Ok(());
         }
+        self.unless_unanswered(epoch, self.ask(source, newest).await.map(drop))
     }
 
     /// The same for a header that the caller has brought.
-    pub async fn catch_up_from_anyone(&self, epoch: u64) {
-        if epoch > self.certificates.newest().epoch() {
-            _ = self.ask_everyone(epoch).await;
+    pub async fn catch_up_from_anyone(&self, epoch: u64) -> Result<(), Error> {
+        if epoch <= self.certificates.newest().epoch() {
+            return Ok(());
+        }
+        self.unless_unanswered(epoch, self.ask_everyone(epoch).await)
+    }
+
+    /// The server's own code is not passed on, as a caller would take it to be about its transaction.
+    fn unless_unanswered(&self, epoch: u64, asked: Result<(), Error>) -> Result<(), Error> {
+        match asked {
+            Err(Error::Refused(refusal)) if epoch > self.certificates.newest().epoch() => {
+                let why = format!("cannot get the closing proofs for epoch {epoch} ({refusal})");
+                Err(Refusal::new(Code::Unreachable, why).into())
+            }
+            _ => Ok(()),
         }
     }
 

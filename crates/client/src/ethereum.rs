@@ -130,6 +130,17 @@ impl Client {
         Ok(Some(Inclusion::SettledAhead(proof)))
     }
 
+    /// Whether the settled head has passed a forced slot that may be void. Only the log can then say
+    /// where its transaction stands.
+    pub(crate) async fn is_superseded(&self, forced: &Inclusion) -> Result<bool, Error> {
+        let (node, slot) = (self.node()?, forced.position());
+        if node.newest().await?.is_none_or(|newest| newest.settled_head <= slot) {
+            return Ok(false);
+        }
+        let inbox = node.inbox(slot.round).await?.ok_or_else(|| not_final("this slot"))?;
+        Ok(!inbox.entries.slot(slot.offset).is_some_and(Transaction::is_ledger_only))
+    }
+
     /// Fate on Ethereum (U6). The contract knows what was forced, but only a follower knows the log.
     pub(crate) async fn fate_on_ethereum(&self, transaction: &Transaction) -> Result<Fate, Error> {
         let (id, node, options) = (*transaction.id(), self.node()?, &self.network.options);

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use larkspur_api::{
-    Code,
+    Code, Refusal,
     v1::{self, lookup_request::By, standing::Proof},
 };
 use larkspur_proof::{
@@ -314,7 +314,12 @@ impl Client {
             (served @ (Ok(None) | Err(Error::Refused(_))), Key::Id(id))
                 if self.is_on_ethereum() =>
             {
-                self.forced_inclusion(id).await?.map_or(served, |forced| Ok(Some(forced)))
+                let Some(forced) = self.forced_inclusion(id).await? else { return served };
+                if !self.is_superseded(&forced).await? {
+                    return Ok(Some(forced));
+                }
+                let why = "the follower does not have this transaction, which is settled";
+                served.and(Err(Refusal::new(Code::CatchingUp, why).into()))
             }
             (served, _) => served,
         }
@@ -335,7 +340,7 @@ impl Client {
             Proof::Preconfirmation(bytes) => Inclusion::Posted(from_log(bytes)?),
         };
         if let Some(header) = inclusion.header() {
-            self.catch_up_with_ledger(header).await;
+            self.catch_up_with_ledger(header).await?;
         }
         let position = self.verify_inclusion(&inclusion).await?;
         if key.matches(inclusion.id(), position) {

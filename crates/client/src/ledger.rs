@@ -75,7 +75,7 @@ impl Client {
             }
             force_response::Outcome::SettlementProof(bytes) => {
                 let proof = SettlementProof::from_bytes(bytes)?;
-                self.catch_up_with_ledger(&proof.header).await;
+                self.catch_up_with_ledger(&proof.header).await?;
                 proof.verify(&self.network.certificates.nearest(&proof.header))?;
                 (proof.id, Forced::Settled(Box::new(proof)))
             }
@@ -84,8 +84,8 @@ impl Client {
     }
 
     /// Learns of the epoch of a header that the ledger has shown.
-    pub(crate) async fn catch_up_with_ledger(&self, header: &Header) {
-        self.network.catch_up(header.epoch, self.network.roster().ledger_channel.clone()).await;
+    pub(crate) async fn catch_up_with_ledger(&self, header: &Header) -> Result<(), Error> {
+        self.network.catch_up(header.epoch, self.network.roster().ledger_channel.clone()).await
     }
 
     /// Asks the ledger for its status.
@@ -149,7 +149,7 @@ impl Client {
         };
         let read = tokio::time::timeout(LEDGER_TIMEOUT, read).await;
         let claimed = Arc::<CertifiedHeader>::from_bytes(read.map_err(|_| Error::timed_out())??)?;
-        self.catch_up_with_ledger(&claimed.header).await;
+        self.catch_up_with_ledger(&claimed.header).await?;
         let certified = self.network.certificates.adopt_final(claimed).await?;
         if certified.header.height == height { Ok(certified) } else { Err(Error::UNRELATED_PROOF) }
     }
@@ -163,7 +163,7 @@ impl Client {
         let read = tokio::time::timeout(LEDGER_TIMEOUT, read).await;
         let bytes = read.map_err(|_| Error::timed_out())??.batch;
         let batch = off_thread(|| Batch::from_bytes(bytes)).await?;
-        self.catch_up_with_ledger(batch.header()).await;
+        self.catch_up_with_ledger(batch.header()).await?;
         let certified = self.network.certificates.adopt_final(batch.certified).await?;
         if certified.header.height != height {
             return Err(Error::UNRELATED_PROOF);

@@ -152,14 +152,14 @@ impl Client {
             return Err(Error::UNRELATED_PROOF);
         }
         claimed.certified.check_clock(now_ms())?;
-        self.network.catch_up(claimed.header().epoch, member.channel()?).await;
+        self.network.catch_up(claimed.header().epoch, member.channel()?).await?;
         self.verify_known(claimed).await
     }
 
     /// `claimed`, verified, though perhaps with another certificate for the same header.
     pub(crate) async fn verify(&self, claimed: Preconfirmation) -> Result<Preconfirmation, Error> {
         self.network.watch_ledger();
-        self.network.catch_up_from_anyone(claimed.header().epoch).await;
+        self.network.catch_up_from_anyone(claimed.header().epoch).await?;
         self.verify_known(claimed).await
     }
 

@@ -14,7 +14,7 @@ impl Client {
     /// The verified settlement proof of each pre-confirmation, or `None` if it is not settled yet.
     ///
     /// It asks the ledger, or the follower at [`Options::ledger_url`](crate::Options::ledger_url). If
-    /// another header is settled at the height of one of them, it fails as [`Self::check`] does.
+    /// the settled log contradicts one of them, it fails as [`Self::check`] does.
     pub async fn settle(
         &self,
         held: &[Preconfirmation],
@@ -57,6 +57,17 @@ impl Client {
                 }
             }
         }
+        // A false one may be at a height that the settled log never reaches.
+        if !by_height.is_empty()
+            && let Some(round) = self.ledger_status().await?.final_round
+        {
+            let unsettled = by_height.into_values().flatten().map(|number| &held[number]);
+            for suspect in
+                Vec::from_iter(unsettled.filter(|it| round.header.rules_out(it.header())))
+            {
+                self.check(suspect).await?;
+            }
+        }
         Ok(())
     }
 
@@ -90,7 +101,7 @@ impl Client {
             self.check(held).await?;
             return Err(Error::UNRELATED_PROOF);
         }
-        self.catch_up_with_ledger(header).await;
+        self.catch_up_with_ledger(header).await?;
         Ok(header.check(&self.network.certificates.nearest(header))?)
     }
 }

@@ -664,6 +664,16 @@ async def test_a_false_preconfirmation_ends_in_evidence(connect, name):
     assert len(VERIFIER.evidence(caught.value.files[0]).culprits) > COMMITTEE.max_faulty
 
 
+async def test_settling_in_bulk_refutes_a_height_that_the_ledger_has_not_reached(connect):
+    settled = VERIFIER.batch(vector("batches", "vouched for")).certified
+    unsettled = {"Settle": looks_up("not_found")["Lookup"]}
+    ledger = has_closed("the first") | unsettled | feeds({3: settled.encoded})
+    client = await connect(*[DOWN] * 4, ledger=ledger)
+    held = VERIFIER.preconfirmation(vector("preconfirmations", "the largest round"))
+    with pytest.raises(SafetyViolation):
+        await client.settle([held])
+
+
 EARLY = VERIFIER.preconfirmation(vector("preconfirmations", "early"))
 
 

@@ -174,6 +174,14 @@ async def test_a_feed_learns_from_its_batches_and_moves(network: Start) -> None:
         assert [(await anext(feed)).header.epoch for _ in range(8)] == [1, 1, 1, 2, 2, 2, 3, 3]
 
 
+async def test_a_feed_resumes_from_a_bookmark_of_a_later_epoch(network: Start) -> None:
+    world, _ = await network(2, 0)
+    async with Client(world.pinned) as client, aclosing(client.follow(1)) as feed:
+        bookmark = [await anext(feed) for _ in range(4)][-1].certified.encoded
+    async with Client(world.pinned) as client, aclosing(client.follow(bookmark)) as feed:
+        assert (await anext(feed)).header.height == 5
+
+
 async def test_the_ledgers_closing_proof_stops_a_client_that_another_has_led_away(
     network: Start,
 ) -> None:

@@ -240,7 +240,22 @@ export class Ledger {
       }
       done += answer.value.length;
     }
+    const unsettled = held.filter((each) => !proofs.has(each));
+    if (unsettled.length > 0) await this.#checkUnsettled(unsettled, options);
     return held.map((each) => proofs.get(each));
+  }
+
+  /** A false one may be at a height that the settled log never reaches. */
+  async #checkUnsettled(held: readonly Preconfirmation[], options: CallOptions): Promise<void> {
+    const round = await this.finalRound(options);
+    for (const each of held) {
+      const { header } = each.certified;
+      if (!round || !rulesOut(round, header)) continue;
+      const height = round.settledHeight < header.height ? round.settledHeight : header.height;
+      // Evidence is made of the encoding, so only that may accuse anyone.
+      const certified = await this.#epochs.verifier.preconfirmation(each.bytes);
+      await this.#refute(certified, await this.#settledHeader(height, options), options.signal);
+    }
   }
 
   /** For each of the first `batches` that `body` has a path for, its pre-confirmations and their proofs. */

@@ -92,6 +92,16 @@ test("a false pre-confirmation ends in evidence, whatever place it claims", asyn
   }
 });
 
+test("settling in bulk refutes what is at a height that the ledger has not reached", async (t) => {
+  const { certified } = verifyBatch(committee, vector("batches", "vouched for"));
+  const ledger = await ledgerOf(t, {
+    status: { settled: { final_round: base64(vector("final_rounds", "the first")) } },
+    feed: { type: "batch", certified_header: base64(certified.bytes) },
+  });
+  const held = verifyPreconfirmation(committee, vector("preconfirmations", "the largest round"));
+  await assert.rejects(ledger.settle([held]), SafetyViolation);
+});
+
 const early = verifyPreconfirmation(committee, vector("preconfirmations", "early"));
 
 test("an upgrade waits for a final certificate of the same header", async (t) => {

@@ -21,7 +21,8 @@ pub use self::{
     files::{OutArgs, kind_of, read, transaction_in},
     promise::Promise,
     proofs::{
-        Summary, committees_for, decode_proof, invalid, learn, learn_file, read_proof, verify_proof,
+        Summary, committees_for, decode_proof, invalid, learn, learn_epoch_of, learn_file,
+        read_proof, verify_proof,
     },
     receipt::{Receipt, Settlement},
     signing::{TransactionArgs, predecessor, require_network},

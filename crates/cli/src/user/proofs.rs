@@ -20,13 +20,26 @@ use crate::common::{Advise, Exit, Failure, Result};
 /// Over a thousand changes of a committee of 100.
 const MAX_CLOSING_PROOFS_MIB: u64 = 64;
 
-/// Reads a proof of any kind, and verifies it. It asks nobody but the user's Ethereum node.
+/// Reads a proof of any kind, fetches any closing proofs that it needs, and verifies it.
 pub async fn read_proof(path: &Path, client: &Client) -> Result<Inclusion> {
     let inclusion = decode_proof(path, read(path)?)?;
+    learn_epoch_of(&inclusion, client).await?;
     verify_proof(path, &inclusion, client).await.map(|()| inclusion)
 }
 
-/// The same for one that has been read from `path`.
+/// It fails if nobody answers, as the proof could then only seem false.
+pub async fn learn_epoch_of(inclusion: &Inclusion, client: &Client) -> Result {
+    let newest = client.committees().newest().clone();
+    if inclusion
+        .header()
+        .is_some_and(|it| it.network == newest.network() && it.epoch > newest.epoch())
+    {
+        client.refresh_committees().await.map_err(explain)?;
+    }
+    Ok(())
+}
+
+/// Verifies a proof that has been read from `path`. It asks nobody but the user's Ethereum node.
 pub async fn verify_proof(path: &Path, inclusion: &Inclusion, client: &Client) -> Result {
     blame(path, client.verify_inclusion(inclusion).await)
 }

@@ -226,7 +226,8 @@ impl Session {
         if claimed.kind() < self.network.options.certificate {
             return Err(Error::NotFinal.into());
         }
-        self.network.catch_up(claimed.header().epoch, self.member.channel()?).await;
+        // If that fails, so does the next step, and the transactions go to another member.
+        _ = self.network.catch_up(claimed.header().epoch, self.member.channel()?).await;
         let certified = self.network.certificates.adopt(claimed).await?;
         let committee = self.network.certificates.nearest(certified.header());
         certified.check_clock(crate::network::now_ms())?;

@@ -8,7 +8,12 @@ use std::{
 use futures::future::join_all;
 use larkspur_api::{
     server::epochs,
-    v1::{ledger_server::LedgerServer, member_server::MemberServer},
+    v1::{
+        ClosingsRequest, ClosingsResponse,
+        epochs_server::{Epochs, EpochsServer},
+        ledger_server::LedgerServer,
+        member_server::MemberServer,
+    },
 };
 use larkspur_client::{
     Certificates, Client, Code, Contradiction, Error, Key, Options, Outcome, Route, Start,
@@ -317,4 +322,35 @@ async fn closing_proofs_that_fill_several_answers_all_arrive() {
     }
     let known = network.client(Options::default()).refresh_committees().await.unwrap();
     assert_eq!(known.newest().epoch(), 8);
+}
+
+struct Dying;
+
+#[tonic::async_trait]
+impl Epochs for Dying {
+    async fn closings(
+        &self,
+        _: tonic::Request<ClosingsRequest>,
+    ) -> tonic::Result<tonic::Response<ClosingsResponse>> {
+        Err(tonic::Status::unavailable("the connection closed"))
+    }
+}
+
+#[tokio::test]
+async fn a_ledger_that_fails_after_showing_a_later_epoch_has_shown_no_false_proof() {
+    let mut network = Network::new(Behaviour::Honest).await;
+    let mut ledger = Ledger::new(&network.epochs[0].fixture);
+    ledger.chain = network.chain.clone();
+    network.hand_over(4, &[]).await;
+    let paid = network.chain.certify(&[network.transaction(0)]).remove(0);
+
+    let (listener, url) = listen().await;
+    let router = Routes::new(LedgerServer::new(ledger))
+        .add_service(EpochsServer::new(Dying))
+        .into_axum_router();
+    let forever = std::future::pending();
+    tokio::spawn(larkspur_api::server::serve(listener, router, Default::default(), forever));
+    let client = network.client(Options { ledger_url: Some(url), ..Options::default() });
+    let failure = client.ledger_inclusion(Key::Id(paid.id)).await.unwrap_err();
+    assert_eq!(failure.code(), Some(Code::Unreachable), "{failure}");
 }

@@ -271,6 +271,17 @@ async fn a_pre_confirmation_of_the_losing_side_of_a_fork_gives_evidence_and_no_p
 }
 
 #[tokio::test]
+async fn settling_in_bulk_refutes_a_height_that_the_ledger_has_not_reached() {
+    let (stage, mut losing) = Stage::new().await;
+    let mut winning = losing.add(0..2).fork();
+    winning.batches.push(winning.log.append(9_000, Vec::new()));
+    stage.settle(&winning).await;
+    let client = Client::new(stage.committee.clone(), Default::default()).unwrap();
+    let settled = client.settle(&[losing.add(2..3).add(3..4).confirmed(3)]).await;
+    assert!(matches!(settled, Err(Error::Contradiction(_))), "{settled:?}");
+}
+
+#[tokio::test]
 async fn a_false_void_or_an_expired_transaction_raises_the_alarm_and_no_later_round_is_shown() {
     for is_void in [true, false] {
         let (mut stage, mut chain) = Stage::new().await;

@@ -19,7 +19,7 @@ from ._errors import Invalid, Refusal, SafetyViolation, require
 from ._ethereum import EthereumNode
 from ._evidence import Claim, Evidence, Opening
 from ._excerpt import Excerpt
-from ._feed import Feed
+from ._feed import Feed, Start
 from ._ledger import (
     NO_SIGNATURE,
     AbsenceProof,
@@ -149,6 +149,7 @@ class Client:
 
         They take up room in flight until the last of them has its outcome.
         """
+        transactions = tuple(transactions)
         if len(transactions) > self.options.max_in_flight:
             raise ValueError("these are more transactions than max_in_flight: send fewer at once")
         self._catch_up.check_running()
@@ -290,25 +291,23 @@ class Client:
         await self._refute(held, claim)
         return claim.certified.as_final() if claim.certified.header == header else None
 
-    def follow(self, start: int | CertifiedHeader | None = None) -> AsyncGenerator[Batch, None]:
+    def follow(self, start: Start = None) -> AsyncGenerator[Batch, None]:
         """Every batch, once and in order, from whichever member serves it.
 
-        It starts at a height, or after a header that you have verified, or at the newest batch.
+        It starts at a height, or after a certified header or its bytes, or at the newest batch.
         Raises `SafetyViolation` at a fork, or if a round of the ledger settles another log. Raises
         `Refusal` if the start is pruned, or no member serves anything for `deadline_s`.
         """
         verify = self.verifier.batch
         return Feed(self._sources, self._newest, self._poll_round, verify, False, start).items()
 
-    def follow_headers(
-        self, start: int | CertifiedHeader | None = None
-    ) -> AsyncGenerator[CertifiedHeader, None]:
+    def follow_headers(self, start: Start = None) -> AsyncGenerator[CertifiedHeader, None]:
         """Like `follow`, without the transactions."""
         verify = self.verifier.certified_header
         return Feed(self._sources, self._newest, self._poll_round, verify, True, start).items()
 
     def follow_senders(
-        self, senders: Iterable[bytes], start: int | CertifiedHeader | None = None
+        self, senders: Iterable[bytes], start: Start = None
     ) -> AsyncGenerator[Excerpt, None]:
         """Like `follow`, with only the entries of these public keys, and a proof of each.
 
@@ -456,6 +455,7 @@ class Client:
         while done < len(heights):
             answer = await self._header_paths(heights[done : done + _MAX_SETTLE_HEIGHTS])
             if answer is None:
+                await self._check_unsettled([held[n] for h in heights[done:] for n in by_height[h]])
                 break
             final, paths = answer
             for path in paths:
@@ -468,6 +468,15 @@ class Client:
                 done += 1
                 await asyncio.sleep(0)
         return proofs
+
+    async def _check_unsettled(self, held: list[Preconfirmation]) -> None:
+        """A false one may be at a height that the settled log never reaches."""
+        final = await self.final_round()
+        for each in held:
+            if final and final.rules_out(header := each.certified.header):
+                rival = await self._settled_header(min(header.height, final.settled_height))
+                # Evidence is made of the encoding, so only that may accuse anyone.
+                await self._refute(self.verifier.preconfirmation(each.encoded), Claim(rival))
 
     async def _header_paths(self, heights: list[int]) -> tuple[FinalRound, list[Path]] | None:
         """A verified round, and paths that are not. None if the first height is not settled."""

@@ -10,7 +10,7 @@ import grpc
 
 from ._chain import Batch, CertifiedHeader
 from ._epochs import ClosingProof
-from ._errors import Refusal, SafetyViolation
+from ._errors import Invalid, Refusal, SafetyViolation
 from ._evidence import Claim, Evidence
 from ._excerpt import Excerpt
 from ._failover import Failover
@@ -24,6 +24,7 @@ from ._source import Source
 from .v1.common_pb2 import FollowRequest, FollowResponse
 
 Item = TypeVar("Item", Batch, CertifiedHeader, Excerpt)
+Start = int | bytes | CertifiedHeader | None
 
 # A feed asks the ledger for its newest round this often, whatever the members do.
 _LEDGER_EVERY_S = 10.0
@@ -37,7 +38,7 @@ class Feed(Generic[Item]):
         final_round: Callable[[], Awaitable[FinalRound | None]],
         verify: Callable[[bytes], Item],
         headers_only: bool,
-        start: int | CertifiedHeader | None,
+        start: Start,
         senders: Collection[bytes] = (),
     ) -> None:
         self._senders = senders
@@ -46,20 +47,21 @@ class Feed(Generic[Item]):
         self._final_round = final_round
         self._verify: Callable[[bytes], Item] = verify
         self._headers_only = headers_only
-        self._last = start if isinstance(start, CertifiedHeader) else None
-        self._height = start.header.height + 1 if isinstance(start, CertifiedHeader) else start
+        self._bookmark = start if isinstance(start, bytes | CertifiedHeader) else None
+        self._last: CertifiedHeader | None = None
+        self._height = None if isinstance(start, bytes | CertifiedHeader) else start
         if self._height is not None and self._height < 1:
             raise ValueError("heights start at 1")
         self._settlement = Settlement()
         # What `_watch_ledger` has found, to be raised to the reader.
         self._violation: SafetyViolation | None = None
-        if self._last:
-            self._settlement.add_header(self._last)
 
     def items(self) -> AsyncGenerator[Item, None]:
         return Resumable(self._items(), self._newest.spawn)
 
     async def _items(self) -> AsyncGenerator[Item, None]:
+        if self._bookmark is not None:
+            self._advance(await self._verified(self._bookmark))
         self._height = self._height or await self._newest.survey()
         failover = Failover(self._members, self._newest, self._open, self._take, self._check)
         with self._newest.running(self._watch_ledger()), closing(failover):
@@ -68,6 +70,19 @@ class Feed(Generic[Item]):
                 failover.advance(log_s)
                 self._check()
                 yield item
+
+    async def _verified(self, bookmark: bytes | CertifiedHeader) -> CertifiedHeader:
+        """A saved header may be of an epoch that this client has yet to learn of."""
+        if isinstance(bookmark, CertifiedHeader):
+            return bookmark
+        members = self._members
+        try:
+            return members.verifier.certified_header(bookmark)
+        except Invalid as error:
+            if error.code != "wrong_epoch":
+                raise
+        await members.catch_up.ask_everyone([members.servers[it] for it in members.current()])
+        return members.verifier.certified_header(bookmark)
 
     def _check(self) -> None:
         self._members.catch_up.check_running()

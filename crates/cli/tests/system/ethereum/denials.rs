@@ -43,6 +43,18 @@ async fn an_empty_answer_shows_the_absence_of_no_slot_and_no_round() {
     assert_eq!(node.inbox(slot.round).await.map_err(|it| it.code), Err(Code::Unreachable));
 }
 
+#[tokio::test]
+async fn a_void_slot_is_not_given_for_a_settled_payment_while_the_follower_is_down() {
+    let mut stage = Stage::start(on_ethereum(1)).await;
+    let paid = stage.till.confirm(1).await.remove(0);
+    let forced = stage.client.force(paid.transaction.as_ref().unwrap());
+    let slot = within("a slot is final", forced).await.unwrap().position();
+    stage.round_once("the head has passed it", |round| round.settled_head > slot).await;
+    stage.cluster.kill_ledger().await;
+    let found = stage.client.ledger_inclusion(Key::Id(paid.id)).await;
+    assert_eq!(found.map_err(|it| it.code()), Err(Some(Code::Unreachable)));
+}
+
 /// Runs a follower on `node` during `story`, which gets a client of its settlement port.
 async fn with_follower(committee: &Arc<Committee>, node: &Node, story: impl AsyncFnOnce(Client)) {
     let dir = tempfile::tempdir().unwrap();
