@@ -88,7 +88,7 @@ fn reload(path: &Path, at_start: &Config, running: &watch::Sender<Config>) -> an
     let new = Config::load(path)?;
     if at_start.reloaded(&new)? != new {
         tracing::warn!(
-            "only dial, tls, clients.issuers, next_binary and next_key_command are reloaded: the other changes take a restart"
+            "only dial, tls, clients.issuers, next_binary, key_command and next_key_command are reloaded: the other changes take a restart"
         );
     }
     let reloaded = running.borrow().reloaded(&new)?;

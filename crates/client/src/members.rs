@@ -26,6 +26,8 @@ pub struct MemberStatus {
     pub refusing: Option<Refusal>,
     /// False while it catches up, recovers from a lost disk, or is stalled and lacks blocks.
     pub voting: bool,
+    /// Whether it casts no vote until the next view, as after a start.
+    pub abstaining: bool,
     /// The view that it is in.
     pub view: u64,
     /// Who leads that view.
@@ -74,6 +76,7 @@ impl Client {
         Ok(MemberStatus {
             answered_in,
             voting: status.voting,
+            abstaining: status.abstaining,
             epoch: status.epoch,
             release: status.release,
             protocol: status.protocol,

@@ -1,5 +1,5 @@
-//! The settings that change while a member runs: `dial`, `tls`, `clients.issuers`, `next_binary` and
-//! `next_key_command`.
+//! The settings that change while a member runs: `dial`, `tls`, `clients.issuers`, `next_binary`,
+//! `key_command` and `next_key_command`.
 
 use larkspur_api::server::TlsError;
 use tokio::{sync::watch, task::spawn_blocking};
@@ -28,8 +28,8 @@ impl Config {
         }
         new.load_tls()?;
         let clients = Clients { issuers: new.clients.issuers.clone(), ..self.clients.clone() };
-        let Self { dial, tls, next_binary, next_key_command, .. } = new.clone();
-        Ok(Self { dial, tls, clients, next_binary, next_key_command, ..self.clone() })
+        let Self { dial, tls, next_binary, key_command, next_key_command, .. } = new.clone();
+        Ok(Self { dial, tls, clients, next_binary, key_command, next_key_command, ..self.clone() })
     }
 }
 
@@ -47,13 +47,32 @@ pub async fn apply(mut settings: watch::Receiver<Config>, gateway: Reloader) {
 
 #[cfg(test)]
 mod tests {
+    use std::fs;
+
     use super::*;
-    use crate::{KeyRing, Keys};
+    use crate::{KeyRing, Keys, TlsFiles};
+
+    #[test]
+    fn a_reload_refuses_a_chain_whose_second_certificate_has_lost_a_line() {
+        let (dir, any_port) = (tempfile::tempdir().unwrap(), ([127, 0, 0, 1], 0).into());
+        let files = TlsFiles { certificate: dir.path().join("cert"), key: dir.path().join("key") };
+        let made = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
+        fs::write(&files.key, made.signing_key.serialize_pem()).unwrap();
+        let (path, own) = (files.certificate.clone(), made.cert.pem());
+        let config = Config { tls: Some(files), ..Config::new(any_port, any_port, any_port) };
+        let takes = |second: &[&str]| {
+            fs::write(&path, own.clone() + &second.join("\n")).unwrap();
+            config.reloaded(&config).is_ok()
+        };
+        let mut lines = Vec::from_iter(own.lines());
+        assert!(takes(&lines));
+        lines.remove(3);
+        assert!(!takes(&lines), "it takes a damaged chain");
+    }
 
     /// After a rotation, the operator moves `next_key_command` to `key_command` and deletes the old secret.
     #[test]
-    #[should_panic(expected = "it still runs the retired secret's command")]
-    fn known_issue_a_second_rotation_by_key_command_needs_a_restart() {
+    fn a_second_rotation_by_key_command_needs_no_restart() {
         let secret = || vec!["printf".into(), "%s".into(), Keys::generate().secret_text()];
         let any_port = ([127, 0, 0, 1], 0).into();
         let mut running = Config::new(any_port, any_port, any_port);

@@ -29,8 +29,8 @@ struct Loaded {
     config: Arc<ServerConfig>,
     certificate: PathBuf,
     key: PathBuf,
-    /// That of the server's own certificate, if it can be parsed.
-    validity: Option<Validity>,
+    /// That of the server's own certificate.
+    validity: Validity,
 }
 
 /// Why a certificate and key cannot be used.
@@ -55,14 +55,24 @@ impl TlsError {
     }
 }
 
+/// Clients parse every certificate of a chain, and the TLS library only the first. So all are parsed here.
+fn own_validity(chain: &[CertificateDer<'_>]) -> io::Result<Validity> {
+    let validity = |(number, der): (usize, &CertificateDer<'_>)| match parse_x509_certificate(der) {
+        Ok(([], certificate)) => Ok(certificate.validity().clone()),
+        _ => Err(io::Error::other(format!("its certificate {number} is damaged"))),
+    };
+    let all = (1..).zip(chain).map(validity).collect::<io::Result<Vec<_>>>()?;
+    let none = "it has no certificate, is in UTF-16, or begins with a byte order mark";
+    all.into_iter().next().ok_or_else(|| io::Error::other(none))
+}
+
 impl Tls {
     /// Reads a chain of certificates, the server's own first, and its private key.
     pub fn from_pem_files(certificate: &Path, key: &Path) -> Result<Self, TlsError> {
         let chain: Vec<_> = CertificateDer::pem_file_iter(certificate)
             .and_then(Iterator::collect)
             .map_err(|error| TlsError::of_file(certificate, error))?;
-        let own = chain.first().and_then(|it| parse_x509_certificate(it).ok());
-        let validity = own.map(|(_, own)| own.validity().clone());
+        let validity = own_validity(&chain).map_err(|it| TlsError::File(certificate.into(), it))?;
         let secret =
             PrivateKeyDer::from_pem_file(key).map_err(|error| TlsError::of_file(key, error))?;
         let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
@@ -97,9 +107,7 @@ impl Tls {
     }
 
     fn check_expiry(&self) {
-        let Loaded { certificate, validity: Some(validity), .. } = self.0.read().clone() else {
-            return;
-        };
+        let Loaded { certificate, validity, .. } = self.0.read().clone();
         let (file, Validity { not_before, not_after }) = (certificate.display(), validity);
         let [from, now, until] = [not_before, ASN1Time::now(), not_after].map(|it| it.timestamp());
         if now > until {

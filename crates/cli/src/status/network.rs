@@ -29,7 +29,7 @@ pub async fn show(client: &Client, output: Output) -> Result {
 
     let (network, fingerprint) = (committee.network(), committee.fingerprint());
     let (epoch, size, quorum) = (committee.epoch(), committee.size(), committee.quorum());
-    let ready = members.iter().flatten().filter(|status| status.refusing.is_none()).count();
+    let ready = members.iter().flatten().filter(|status| state(status) == "ready").count();
     let rows = committee.ids().zip(&committee.file().members).zip(&members);
     let (member_values, member_lines): (Vec<_>, Vec<_>) = rows
         .map(|((member, entry), status)| describe_member(&committee, member, entry, status))
@@ -56,6 +56,16 @@ pub async fn show(client: &Client, output: Output) -> Result {
     ledger.map(drop).advise("confirmations go on without the ledger; settlement waits for it")
 }
 
+/// What the member's own `/readyz` says, which other operators cannot ask.
+fn state(status: &MemberStatus) -> &'static str {
+    match status {
+        MemberStatus { refusing: Some(refusal), .. } => refusal.code.name(),
+        MemberStatus { voting: false, .. } => "catching_up",
+        MemberStatus { abstaining: true, .. } => "abstaining",
+        _ => "ready",
+    }
+}
+
 fn describe_member(
     committee: &Committee,
     member: MemberId,
@@ -77,7 +87,7 @@ fn describe_member(
             return (value, format!("{label} {state:<13} {url} ({why})"));
         }
     };
-    let state = status.refusing.as_ref().map_or("ready", |refusal| refusal.code.name());
+    let state = state(status);
     let header = status.certified.as_ref().map(|certified| &certified.header);
     let height = header.map(|header| header.height).unwrap_or_default();
     let head = header.map(|header| header.end()).unwrap_or_default();

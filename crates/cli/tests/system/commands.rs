@@ -14,7 +14,7 @@ use tokio::{
     net::TcpStream,
 };
 
-use crate::stage::{Stage, committee_of, larkspur, until, within};
+use crate::stage::{Stage, committee_of, http_get, larkspur, seats, until, within};
 
 /// What a command printed last. It must exit with `code`.
 async fn run(stage: &Stage, code: i32, arguments: &str) -> Value {
@@ -307,4 +307,41 @@ async fn the_sdk_renews_a_token_on_a_stream_that_stays_open() {
     assert!(!is_expired(submit().await));
     until("the new token is served", async || matches!(submit().await, Outcome::Confirmed(_)))
         .await;
+}
+
+#[tokio::test]
+async fn status_does_not_count_an_abstaining_member_as_ready() {
+    let mut options = committee_of(4);
+    options.settings.push("tuning.term_ms=60000".parse().unwrap());
+    let mut stage = Stage::start(options).await;
+    stage.till.confirm(1).await;
+    // Only a restart whose abstention outlasts the command shows anything.
+    until("a member abstains for as long as the command runs", async || {
+        let leader = stage.cluster.leader().await.unwrap_or(MemberId(0));
+        let member = MemberId((leader.0 + 1) % 4);
+        stage.hit(Action::Kill, member).await;
+        stage.hit(Action::Restart, member).await;
+        stage.until_refusing(member, None).await;
+        let admin = stage.config(member).admin_listen;
+        let abstains =
+            async || http_get(admin, "/readyz").await.is_some_and(|it| it.contains("abstaining"));
+        let abstained = abstains().await;
+        let (_, printed) = larkspur(stage.cluster.layout().dir(), "status").await;
+        let state = &printed[0]["members"][member.index()]["state"];
+        let is_false = abstained && state == "ready" && abstains().await;
+        assert!(!is_false, "a member that abstains is called ready");
+        state == "abstaining"
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn bench_passes_if_the_payload_limit_is_small() {
+    let (_seats, dir) = (seats(4).await, tempfile::tempdir().unwrap());
+    let bench =
+        "bench --members 4 --rate 200 --seconds 2 --round-seconds 1 --max-payload-bytes 200";
+    let (code, report) = larkspur(dir.path(), bench).await;
+    let blames_members = format!("{report:?}").contains("falsely refused as oversized");
+    assert!(!blames_members, "a true refusal is reported as a broken promise");
+    assert_eq!(code, 0, "{report:?}");
 }

@@ -92,6 +92,7 @@ impl Member for Service {
                 .collect(),
             refusing: status.trouble().map(|code| Refusal::from(code).into()),
             voting: status.voting,
+            abstaining: status.abstaining,
             view: status.view,
             leader: status.leader.0.into(),
             certified_header: shared

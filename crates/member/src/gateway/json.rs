@@ -49,6 +49,8 @@ pub(super) struct MemberStatus {
     refusing: Option<ErrorBody>,
     /// False while it catches up, recovers from a lost disk, or is stalled and lacks blocks.
     voting: bool,
+    /// Whether it casts no vote until the next view, as after a start.
+    abstaining: bool,
     /// Its view.
     view: u64,
     /// Who leads that view.
@@ -82,6 +84,7 @@ impl From<&Shared> for MemberStatus {
             plan_submitted: status.plan.is_some_and(|plan| plan.is_submitted),
             refusing: status.trouble().map(|code| Refusal::from(code).into()),
             voting: status.voting,
+            abstaining: status.abstaining,
             view: status.view,
             leader: status.leader.0.into(),
             certified: shared.log.newest().map(|newest| BatchSummary::new(&newest, None)),
