@@ -17,6 +17,7 @@ mod known_issues;
 mod old_ledger;
 mod operators;
 mod ports;
+mod restores;
 mod schedules;
 mod settlement;
 mod stage;

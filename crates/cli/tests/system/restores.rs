@@ -1,0 +1,69 @@
+//! The ledger comes back while its witnesses are late, or have pruned what it needs (G22b, G22f, G29).
+
+use std::{fs, time::Duration};
+
+use larkspur_harness::{
+    cluster::Options,
+    faults::{Action, Target},
+    layout::Setting,
+};
+use larkspur_proof::SecretKey;
+use tokio::time::timeout;
+
+use crate::{
+    followers::start_follower,
+    old_ledger::{ledger_with, restore, save, start_ledger},
+    settlement::{fill_files, forgetful},
+    stage::{Stage, committee_of, until},
+};
+
+#[tokio::test]
+async fn a_ledger_says_which_batch_members_have_pruned_and_takes_it_from_the_archive() {
+    let mut options = forgetful(10_000);
+    options.settings.push(Setting::new("archives", vec!["../archive"]));
+    let mut stage = Stage::start(options).await;
+    let _follower = start_follower(&stage, "--data follower --archive archive").await;
+    save(&mut stage, "old").await;
+    start_ledger(&mut stage).await;
+    let first = fill_files(&stage).await;
+    let _load = stage.till.keep_paying();
+    for member in stage.everyone().iter() {
+        stage.status_once(member, "prunes", |it| it.oldest_height > first).await;
+    }
+    let before = stage.round().await;
+
+    restore(&mut stage, "old").await;
+    stage.cluster.apply(Action::Restart, Target::Ledger).await.unwrap();
+    let dir = stage.cluster.layout().dir().to_owned();
+    let says_why = |line: &str| line.contains("lacks batch") && line.contains("no --archive");
+    let log = || fs::read_to_string(dir.join("logs/ledger.log")).unwrap();
+    until("it says what it lacks", async || log().lines().any(says_why)).await;
+    stage.cluster.kill_ledger().await;
+
+    let archive = dir.join("archive").display().to_string();
+    let _ledger = ledger_with(&stage, &["--archive", &archive]).spawn().unwrap();
+    stage.round_once("it settles more", |it| it.settled_height > before.settled_height).await;
+    stage.till.audit().await;
+}
+
+#[tokio::test]
+async fn an_old_copy_waits_for_late_members_as_long_as_its_rounds_allow() {
+    let round = Duration::from_secs(3_600);
+    let mut stage = Stage::start(Options { round, ..committee_of(4) }).await;
+    save(&mut stage, "old").await;
+    start_ledger(&mut stage).await;
+    let [first, second] = [1, 2].map(|seed| {
+        let key = SecretKey::from_seed(&[seed; 32]);
+        stage.client.draft(b"", Duration::from_secs(280)).sign(&key)
+    });
+    let receipt = stage.client.force(&first).await.unwrap();
+    stage.hit_all(Action::Kill).await;
+    restore(&mut stage, "old").await;
+    stage.cluster.apply(Action::Restart, Target::Ledger).await.unwrap();
+    let client = stage.client.clone();
+    let force = || until("it is forced", async || client.force(&second).await.is_ok());
+    assert!(timeout(Duration::from_secs(25), force()).await.is_err(), "it has signed again");
+    stage.hit_all(Action::Restart).await;
+    force().await;
+    assert_eq!(client.force(&first).await.unwrap(), receipt);
+}
