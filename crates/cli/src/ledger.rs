@@ -75,9 +75,9 @@ struct Restore {
     /// Repeat it to name more
     #[arg(long, value_name = "URL", required = true)]
     archive: Vec<String>,
-    /// How many of the archives must have a batch before it is pruned
-    #[arg(long, value_name = "N", default_value = "1")]
-    archive_copies: NonZero<usize>,
+    /// How many of the archives must have a batch before it is pruned. Without this, a backup is not pruned at all
+    #[arg(long, value_name = "N")]
+    archive_copies: Option<NonZero<usize>>,
     /// Keep only the batches of this long
     #[arg(long, value_name = "SECONDS", default_value_t = RETENTION_SECONDS, value_parser = parse_retention)]
     retention_seconds: u64,
@@ -158,7 +158,7 @@ pub async fn run(args: Args, output: Output) -> Result {
 
 async fn restore(args: Restore, output: Output) -> Result {
     let committee = args.committee.load()?;
-    check_archives(&args.archive, args.archive_copies)?;
+    check_archives(&args.archive, args.archive_copies.unwrap_or(NonZero::<usize>::MIN))?;
     let open = |url: &String| archive::open(url, Access::Read, committee.clone().into());
     let archives = args.archive.iter().map(open).collect::<Result<Vec<_>>>()?;
     let config = Config {
@@ -172,9 +172,8 @@ async fn restore(args: Restore, output: Output) -> Result {
         min_free_disk_bytes: u64::from(MIN_FREE_DISK_MIB) << 20,
         tls: None,
     };
-    let pruning =
-        Pruning { copies: args.archive_copies, retention_seconds: args.retention_seconds };
-    let restored = Service::restore(config, &archives, pruning).await;
+    let restored =
+        Service::restore(config, &archives, args.archive_copies, args.retention_seconds).await;
     let advice =
         "correct this and run it again, or name another archive: it goes on from where it is";
     let Restored { height, round, archive_height } =

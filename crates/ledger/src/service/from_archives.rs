@@ -4,7 +4,7 @@
 use std::{future::pending, sync::Arc, time::Duration};
 
 use futures::{
-    FutureExt, StreamExt,
+    StreamExt,
     stream::{self, BoxStream},
 };
 use larkspur_api::{Code, Refusal};
@@ -43,8 +43,6 @@ impl Ledger {
 
     async fn catch_up_from_archives(self: &Arc<Self>) {
         let (mut tip, mut last_failure) = (self.tip.clone(), None);
-        // During the wait after a start, an archive is one more witness (G22b).
-        let is_starting = || self.witnesses.until_started().now_or_never().is_none();
         loop {
             let before = tip.borrow().progress();
             // The archives may have batches without their rounds, which members then bring.
@@ -60,7 +58,10 @@ impl Ledger {
             if tip.borrow().progress() == before {
                 sleep(PAUSES[0]).await;
             }
-            if !is_starting() && tip.wait_for(|tip| tip.wanted.is_some()).await.is_err() {
+            // During the wait after a start, an archive is one more witness (G22b).
+            if !self.witnesses.is_starting()
+                && tip.wait_for(|tip| tip.wanted.is_some()).await.is_err()
+            {
                 return;
             }
         }

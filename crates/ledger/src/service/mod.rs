@@ -147,7 +147,7 @@ impl Service {
         let committee = state.committees().newest().clone();
         let on_schedule_ms = rounds.last_on_schedule_ms(committee.parameters(), round_length)?;
         let witnesses = Witnesses::new(&committee, round_length, signing_delay);
-        let release = Release::new(&committee, signing_delay);
+        let release = Release::new(&committee, !signing_delay.is_zero());
         let released = release.subscribe();
         let mut writer =
             Writer::new(state, disk, key.clone(), round_length, min_free_disk_bytes, released)?;

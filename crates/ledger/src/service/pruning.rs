@@ -11,7 +11,7 @@ use futures::{FutureExt, future::BoxFuture};
 use larkspur_api::{Code, Refusal, server::Connection};
 use larkspur_archive::{PruningGate, Retention, Unneeded};
 use larkspur_chain::{ChainState, HistoryBound};
-use larkspur_proof::{Batch, Digest, Height, TxId};
+use larkspur_proof::{Batch, Digest, Header, Height, TxId};
 use tokio::{task::spawn_blocking, time::sleep};
 
 use super::Ledger;
@@ -96,7 +96,9 @@ impl Ledger {
     /// Fails if a pruned batch could have held `id`. Call it after looking the id up, as pruning may
     /// come in between. It goes by the stores alone, so no setting of this start can change the answer.
     pub(super) fn check_not_forgotten(&self, id: &TxId) -> Result<(), Refusal> {
-        let known_from_ms = |last| HistoryBound::released_at_ms(&self.committee(), &last);
+        let known_from_ms = |last: Header| {
+            HistoryBound::released_at_ms(self.committees().nearest(last.epoch), &last)
+        };
         if id.expiry_ms() < self.batches.last_pruned()?.map_or(0, known_from_ms) {
             let why = "the ledger has pruned batches that could hold this id: ask by position, or \
                        ask a follower that keeps the whole log";

@@ -15,7 +15,7 @@ use larkspur_api::{Code, Refusal, server::Connection};
 use larkspur_proof::{Committee, FinalRound, MemberId, Position, Round};
 use tokio::{
     sync::watch,
-    time::{Instant, timeout_at},
+    time::{Instant, timeout},
 };
 
 use super::Ledger;
@@ -47,23 +47,22 @@ struct Members {
     quorum: usize,
     /// By member number.
     heard: Vec<Option<Heard>>,
-    /// Until then, those that have not called yet count as present.
-    expected_until: Instant,
+    /// Whether those that have not called yet count as present.
+    expects_all: bool,
 }
 
 impl Members {
-    fn new(committee: &Committee, expected_until: Instant) -> Self {
+    fn new(committee: &Committee, expects_all: bool) -> Self {
         let heard = vec![None; committee.size()];
-        Self { epoch: committee.epoch(), quorum: committee.quorum(), heard, expected_until }
+        Self { epoch: committee.epoch(), quorum: committee.quorum(), heard, expects_all }
     }
 
     /// How far a quorum has synced, or all the members that are present if they are fewer. `None` if
     /// none is present.
     fn synced(&self) -> Option<Position> {
-        let is_expected = Instant::now() < self.expected_until;
         let mut synced = Vec::from_iter(self.heard.iter().filter_map(|heard| match heard {
             Some(heard) => heard.is_present.then_some(heard.synced),
-            None => is_expected.then(Position::default),
+            None => self.expects_all.then(Position::default),
         }));
         synced.sort_unstable_by_key(|&position| Reverse(position));
         synced.truncate(self.quorum);
@@ -77,9 +76,9 @@ pub(super) struct Release {
 }
 
 impl Release {
-    /// Members are waited for from the start, if they call within `expected`.
-    pub(super) fn new(committee: &Committee, expected: Duration) -> Self {
-        let members = Members::new(committee, Instant::now() + expected).into();
+    /// If it `expects_all`, members are waited for before they have called.
+    pub(super) fn new(committee: &Committee, expects_all: bool) -> Self {
+        let members = Members::new(committee, expects_all).into();
         Self { members, released: watch::Sender::new(end_of(Round(0))) }
     }
 
@@ -97,11 +96,16 @@ impl Release {
     }
 
     /// Counts only this committee's members from now on, unless a later one has taken over (G26).
-    pub(super) fn seat(&self, committee: &Committee, expected: Duration) {
+    pub(super) fn seat(&self, committee: &Committee, expects_all: bool) {
         let mut members = self.members();
         if members.epoch < committee.epoch() {
-            *members = Members::new(committee, Instant::now() + expected);
+            *members = Members::new(committee, expects_all);
         }
+    }
+
+    /// No longer waits for members that have not called.
+    pub(super) fn expect_no_more(&self) {
+        self.members().expects_all = false;
     }
 
     pub(super) fn hear(&self, epoch: u64, member: MemberId, synced: Position, keeps_drafts: bool) {
@@ -127,7 +131,7 @@ impl Release {
         if overdue > self.position() {
             tracing::warn!(before = %overdue, "releasing what too few members have synced");
             let mut members = self.members();
-            members.expected_until = Instant::now();
+            members.expects_all = false;
             for heard in members.heard.iter_mut().flatten() {
                 heard.is_present &= heard.at.elapsed() < PRESENCE;
             }
@@ -183,7 +187,7 @@ impl Ledger {
                 self.release.stop_waiting_for(steps.pop_front().expect("it is not empty"));
             }
             let step = self.witnesses.longest_release_delay() / STEPS;
-            let released = timeout_at(Instant::now() + step, self.until_released(written)).await;
+            let released = timeout(step, self.until_released(written)).await;
             released.unwrap_or(Ok(()))?;
         }
     }

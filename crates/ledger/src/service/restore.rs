@@ -1,5 +1,7 @@
 //! Restoring from an archive (G29). It feeds the catch-up of an old copy (G22f), as members would.
 
+use std::num::NonZero;
+
 use futures::{StreamExt, TryStreamExt, future::try_join_all};
 use larkspur_api::Refusal;
 use larkspur_archive::{Archive, Chunk, Fault, Head};
@@ -27,10 +29,13 @@ impl Service {
     /// Brings old or empty directories as far as the archives reach, of which there must be one, and prunes
     /// as it goes. They stay marked as an old copy, so a ledger that is started on them signs nothing until
     /// a quorum of members has called. It may be interrupted, and called again.
+    ///
+    /// Without the number of `copies` that pruning takes (G28), it prunes only directories that it finds empty.
     pub async fn restore(
         config: Config,
         archives: &[Archive],
-        pruning: Pruning,
+        copies: Option<NonZero<usize>>,
+        retention_seconds: u64,
     ) -> Result<Restored, ServiceError> {
         if config.committee.file().ledger.key() != Some(config.key.public()) {
             return Err(ServiceError::WrongKey);
@@ -47,8 +52,12 @@ impl Service {
             Ok::<_, ServiceError>(service)
         };
         let service = spawn_blocking(open).await??;
+        let is_empty = service.ledger.tip.borrow().posted.height == Height(0);
+        let pruning =
+            Pruning { copies: copies.unwrap_or(NonZero::<usize>::MIN), retention_seconds };
         let Self { ledger, writer, commands, pruning, .. } =
             service.with_archives(archives.iter().cloned().collect(), pruning);
+        let pruning = pruning.filter(|_| copies.is_some() || is_empty);
         let writer = spawn_blocking(move || writer.run(commands));
         let fed = tokio::select! {
             fed = ledger.feed_in_turns(archives, &heads) => fed,

@@ -3,7 +3,7 @@
 
 use std::{
     cmp::Reverse,
-    sync::{Arc, Mutex, OnceLock},
+    sync::{Arc, Mutex},
     time::{Duration, SystemTime},
 };
 
@@ -12,7 +12,7 @@ use larkspur_api::{Refusal, fair_share::Party, server::Connection};
 use larkspur_proof::{CertifiedHeader, Committee, Height, MemberId, MemberSet, Position};
 use tokio::{
     sync::watch,
-    time::{Instant, sleep_until, timeout, timeout_at},
+    time::{Instant, sleep, timeout},
 };
 
 use super::{
@@ -31,6 +31,9 @@ use crate::{
 const SHORTEST_START_DELAY: Duration = Duration::from_secs(2);
 /// Only a quorum that vouches cuts the wait shorter than this, which lets members start after a power cut.
 const HURRIED_START_DELAY: Duration = Duration::from_secs(20);
+/// Waits are counted in steps of this length. A step counts for twice that at most, so a pause of the
+/// ledger, during which it hears nobody, does not use them up.
+const STEP: Duration = Duration::from_millis(50);
 const NO_PANIC: &str = "nothing panics while the lock is held";
 
 /// The longest waits for members, apart from that after a start.
@@ -62,8 +65,10 @@ pub(super) struct Call {
 
 #[derive(Clone, Copy)]
 struct Start {
-    /// When the wait ends if no quorum vouches.
-    deadline: Instant,
+    /// How long the ledger has listened so far.
+    listened: Duration,
+    /// How long it listens if no quorum vouches.
+    longest: Duration,
     /// The epoch whose members are counted, and their quorum (G26).
     epoch: u64,
     quorum: usize,
@@ -87,7 +92,7 @@ pub(super) struct Witnesses {
     round_length: Duration,
     signing_delay: Duration,
     /// How long the wait took, once it is over.
-    waited: OnceLock<Duration>,
+    waited: watch::Sender<Option<Duration>>,
     start: watch::Sender<Start>,
     /// By member number: the least by which its tokens have been behind the wall clock, during the wait.
     clock_leads_ms: Mutex<Vec<Option<u64>>>,
@@ -99,17 +104,17 @@ impl Witnesses {
         round_length: Duration,
         signing_delay: Duration,
     ) -> Self {
-        let began = Instant::now();
         Self {
             challenge: Challenge::random(),
             started_ns: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as u64,
             waits: Waits::default(),
-            began,
+            began: Instant::now(),
             round_length,
             signing_delay,
-            waited: OnceLock::new(),
+            waited: watch::Sender::new(signing_delay.is_zero().then_some(Duration::ZERO)),
             start: watch::Sender::new(Start {
-                deadline: began + signing_delay,
+                listened: Duration::ZERO,
+                longest: signing_delay,
                 epoch: committee.epoch(),
                 quorum: committee.quorum(),
                 called: MemberSet::default(),
@@ -143,30 +148,42 @@ impl Witnesses {
 
     /// Resolves once the ledger may sign something new.
     pub(super) async fn until_started(&self) {
-        let shortest = SHORTEST_START_DELAY.min(self.round_length / 2).min(self.signing_delay);
-        if self.began.elapsed() < shortest {
-            sleep_until(self.began + shortest).await;
+        // It fails only without a sender, and `self` has that.
+        if self.is_starting() {
+            _ = self.waited.subscribe().wait_for(Option::is_some).await;
         }
-        let mut changes = self.start.subscribe();
-        while self.waited.get().is_none() {
-            let start = *changes.borrow_and_update();
-            let is_vouched = start.vouching >= start.quorum && !start.is_doubted;
-            if is_vouched || Instant::now() >= start.deadline {
-                _ = self.waited.set(self.began.elapsed());
-            } else {
-                _ = timeout_at(start.deadline, changes.changed()).await;
+    }
+
+    pub(super) fn is_starting(&self) -> bool {
+        self.waited.borrow().is_none()
+    }
+
+    /// Waits for witnesses after a start, from when the port is served. If no quorum vouches, it calls
+    /// `give_up` before anything can be signed.
+    async fn listen(&self, give_up: impl FnOnce()) {
+        let shortest = SHORTEST_START_DELAY.min(self.round_length / 2);
+        loop {
+            let start = *self.start.borrow();
+            if start.listened >= start.longest {
+                break give_up();
             }
+            if start.listened >= shortest && start.vouching >= start.quorum && !start.is_doubted {
+                break;
+            }
+            let counted = step(start.longest - start.listened).await;
+            self.start.send_modify(|start| start.listened += counted);
         }
+        let listened = self.start.borrow().listened;
+        self.waited.send_replace(Some(listened));
     }
 
     /// Ends the wait after a start `within` this time, or as soon after that as is allowed.
     pub(super) fn hurry(&self, within: Duration) {
-        let deadline = Instant::now() + within.min(self.signing_delay);
-        let deadline = deadline.max(self.began + HURRIED_START_DELAY);
         self.start.send_if_modified(|it| {
-            let is_sooner = deadline < it.deadline;
-            it.deadline = it.deadline.min(deadline);
-            is_sooner
+            it.longest =
+                it.longest.min(it.listened.saturating_add(within).max(HURRIED_START_DELAY));
+            // The next step notices.
+            false
         });
     }
 
@@ -174,8 +191,8 @@ impl Witnesses {
     /// a start, the other must also cover the wait for witnesses.
     pub(super) fn longest_release_delay(&self) -> Duration {
         let round = self.round_length;
-        let waited = self.waited.get().filter(|_| self.began.elapsed() < 2 * round);
-        let slack = (round * 7 / 8).saturating_sub(waited.copied().unwrap_or_default());
+        let waited = self.waited.borrow().filter(|_| self.began.elapsed() < 2 * round);
+        let slack = (round * 7 / 8).saturating_sub(waited.unwrap_or_default());
         slack.clamp(round / 8, round / 2).min(self.waits.release)
     }
 
@@ -217,12 +234,19 @@ impl Witnesses {
     }
 }
 
+/// Sleeps for one [`STEP`], or for what is `left` of a wait. Returns the time that counts.
+async fn step(left: Duration) -> Duration {
+    let began = Instant::now();
+    sleep(STEP.min(left)).await;
+    began.elapsed().min(2 * STEP)
+}
+
 impl Ledger {
     /// Counts only the members of the posted log's committee from now on (G26), and returns it.
     pub(super) fn seat_witnesses(&self) -> Arc<Committee> {
         let committee = self.committee();
         self.witnesses.seat(&committee);
-        self.release.seat(&committee, self.witnesses.signing_delay);
+        self.release.seat(&committee, !self.witnesses.signing_delay.is_zero());
         committee
     }
 
@@ -230,7 +254,7 @@ impl Ledger {
     pub(super) async fn report_witnesses(&self) {
         let witnesses = &self.witnesses;
         let started = async {
-            witnesses.until_started().await;
+            witnesses.listen(|| self.release.expect_no_more()).await;
             _ = self.commands.send(Command::Adopt).await;
         };
         let (mut start, ()) = tokio::join!(self.until_members_have_called(), started);
@@ -256,14 +280,16 @@ impl Ledger {
         let (witnesses, is_quorum) = (&self.witnesses, |it: &Start| it.called.len() >= it.quorum);
         witnesses.until(is_quorum).await;
         let size = self.committee().size();
-        _ = timeout(witnesses.waits.all_members, witnesses.until(|it| it.called.len() >= size))
-            .await;
+        let mut left = witnesses.waits.all_members;
+        while !left.is_zero() && witnesses.called().len() < size {
+            left = left.saturating_sub(step(left).await);
+        }
         witnesses.until(is_quorum).await
     }
 
     /// During the wait after a start, members' tokens tell the time (G25), however wrong the clock is.
     pub(super) async fn compare_clocks(&self, caller: Caller) {
-        if self.witnesses.until_started().now_or_never().is_none()
+        if self.witnesses.is_starting()
             && let Caller::Member { epoch, member, time_ms } = caller
             && let Ok(room) = self.commands.reserve().await
             && let lead_ms = Reading::now().wall_ms.saturating_sub(time_ms)
@@ -370,7 +396,7 @@ impl Ledger {
         certified: CertifiedHeader,
     ) -> Result<(), Refusal> {
         let (round, start) = (certified.header.round(), &self.witnesses.start);
-        let is_starting = self.witnesses.waited.get().is_none();
+        let is_starting = self.witnesses.is_starting();
         if is_starting && round > self.tip.borrow().round() && !start.borrow().is_doubted {
             let verify = move |ledger: &Self| ledger.verify(&certified);
             self.blocking(connection, verify).await?;
@@ -378,5 +404,28 @@ impl Ledger {
             start.send_modify(|start| start.is_doubted = true);
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::pin::pin;
+
+    use futures::poll;
+    use larkspur_proof::fixtures::Fixture;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_pause_does_not_use_up_the_wait_after_a_start() {
+        let longest = 8 * STEP;
+        let witnesses = Witnesses::new(&Fixture::new(4).committee, longest, longest);
+        let mut listen = pin!(witnesses.listen(|| ()));
+        assert!(poll!(&mut listen).is_pending());
+        // The wait does not run meanwhile, as in a process that is stopped.
+        sleep(2 * longest).await;
+        assert!(poll!(&mut listen).is_pending() && witnesses.is_starting());
+        listen.await;
+        assert!(!witnesses.is_starting());
     }
 }

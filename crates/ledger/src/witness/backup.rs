@@ -14,11 +14,14 @@ use super::Kept;
 use crate::excerpt::{Excerpt, SignedSlots, Wanted};
 
 const FILE_NAME: &str = "ledger-backup";
+/// The file is moved here if it cannot be read, so that nothing overwrites it until it can.
+const UNREAD_EXTENSION: &str = "unread";
 const VERSION: u8 = 1;
 /// With this much, it asks for no more slots until the log has absorbed some.
 const MAX_SLOT_BYTES: usize = 32 << 20;
 /// The file is written anew once it is this much longer than twice what is kept.
 const SPARE_BYTES: usize = 1 << 20;
+const EVERY_SLOT: Position = Position { round: Round(u64::MAX), offset: u32::MAX };
 
 /// The newest rounds, and the slots of those that the log has not absorbed. By default it has no file.
 ///
@@ -34,33 +37,72 @@ pub(crate) struct Backup {
     path: Option<PathBuf>,
     /// `None` if it must be written anew, as its end may be torn or obsolete.
     file: Option<AppendFile>,
+    /// While a file awaits reading: the position before which it is to be believed.
+    unread_before: Option<Position>,
 }
 
 impl Backup {
     /// Reads the file in `dir` up to its first damage. It keeps only what `kept` covers, since an old
-    /// copy of the ledger may have gone on without the rest.
-    pub(super) fn open(dir: &Path, kept: &Kept) -> Self {
-        let seen = &kept.seen;
-        let path = dir.join(FILE_NAME);
-        let input = &mut Bytes::from(fs::read(&path).unwrap_or_default());
-        let mut backup = Self { path: Some(path), ..Self::default() };
-        if u8::read(input) == Ok(VERSION) {
-            while let Some(mut excerpt) = read_record(input) {
-                excerpt.rounds.retain(|round| round.header.round <= seen.number());
-                excerpt.slots.retain(|slots| slots.end() <= kept.end());
-                backup.insert(excerpt);
-            }
+    /// copy of the ledger may have gone on without the rest. That is `None` if it could not be read.
+    pub(super) fn open(dir: &Path, kept: Option<&Kept>) -> Self {
+        let (path, end) = (dir.join(FILE_NAME), kept.map_or(EVERY_SLOT, Kept::end));
+        let mut backup =
+            Self { path: Some(path.clone()), unread_before: Some(end), ..Self::default() };
+        if let Err(error) = backup.read(&path, end) {
+            tracing::error!(%error, file = %path.display(), "cannot read what the ledger signed");
+            // A link replaces no file that awaits reading, and the next write gives `path` a new one.
+            _ = fs::hard_link(&path, path.with_extension(UNREAD_EXTENSION));
         }
+        backup.retry_unread();
+        let newest = kept.map_or(Round(0), |it| it.seen.number());
         // Up to the first gap, which may be before them all if they came from blocks or peers.
-        backup.sent = Round(seen.number().0.saturating_sub(Excerpt::KEPT_ROUNDS));
+        backup.sent = Round(newest.0.saturating_sub(Excerpt::KEPT_ROUNDS));
         while backup.rounds.contains_key(&backup.sent.next()) {
             backup.sent = backup.sent.next();
         }
         backup
     }
 
+    /// Takes what a file has before `end`, and says whether the file exists.
+    fn read(&mut self, path: &Path, end: Position) -> io::Result<bool> {
+        let input = &mut match fs::read(path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(false),
+            read => Bytes::from(read?),
+        };
+        if u8::read(input) == Ok(VERSION) {
+            while let Some(mut excerpt) = read_record(input) {
+                excerpt.rounds.retain(|round| round.header.round < end.round);
+                excerpt
+                    .slots
+                    .retain(|slots| slots.end() <= end && self.holding(slots.first).is_none());
+                self.insert(excerpt);
+            }
+        }
+        Ok(true)
+    }
+
+    /// Takes a file that could not be read before, and removes it once that is saved.
+    fn retry_unread(&mut self) {
+        let Some((path, end)) = self.unread_path().zip(self.unread_before) else { return };
+        match self.read(&path, end) {
+            Err(_) => return,
+            Ok(false) => {}
+            Ok(true) => {
+                self.file = None;
+                self.save(&[]);
+                _ = self.file.is_some().then(|| fs::remove_file(path));
+            }
+        }
+        self.unread_before = None;
+    }
+
+    fn unread_path(&self) -> Option<PathBuf> {
+        self.path.as_ref().map(|it| it.with_extension(UNREAD_EXTENSION))
+    }
+
     /// What to ask the ledger for, if the log has `absorbed` this round.
     pub(crate) fn wanted(&mut self, absorbed: Round) -> Wanted {
+        self.retry_unread();
         let unabsorbed = Position { round: absorbed.next(), offset: 0 };
         while let Some(oldest) = self.slots.first_entry().filter(|it| *it.key() < unabsorbed) {
             self.slot_bytes -= oldest.remove().bytes();
@@ -100,6 +142,9 @@ impl Backup {
     /// Forgets everything, so that the ledger sends it again. It blocks until that is synced.
     pub(super) fn clear(&mut self) {
         self.sent = Round(0);
+        if let Some(path) = self.unread_before.take().and(self.unread_path()) {
+            _ = fs::remove_file(path);
+        }
         if !self.rounds.is_empty() || !self.slots.is_empty() {
             *self = Self { path: self.path.take(), ..Self::default() };
             self.save(&[]);
@@ -198,7 +243,7 @@ mod tests {
     #[test]
     fn a_torn_end_and_what_the_memory_does_not_cover_are_asked_for_again() {
         let (fixture, dir) = (Fixture::new(4), tempfile::tempdir().unwrap());
-        let open = |round| Backup::open(dir.path(), &seen_before(&fixture, round));
+        let open = |round| Backup::open(dir.path(), Some(&seen_before(&fixture, round)));
         let (mut backup, path) = (open(9), dir.path().join(FILE_NAME));
         (1..=3).for_each(|round| backup.add(slots(&fixture, round)));
         assert_eq!(open(9).wanted(Round(0)).slot, Some(at(3, 800)));
@@ -213,10 +258,36 @@ mod tests {
         assert_eq!(open(9).excerpt(wanted), slots(&fixture, 3));
     }
 
+    /// The file is reached through a link, and a directory in its place fails each read.
+    #[test]
+    fn a_file_that_cannot_be_read_at_a_start_is_kept_until_it_can() {
+        let (fixture, dir) = (Fixture::new(4), tempfile::tempdir().unwrap());
+        let open = || Backup::open(dir.path(), Some(&seen_before(&fixture, 9)));
+        open().add(slots(&fixture, 1));
+        let [path, disk, away] = [FILE_NAME, "disk", "away"].map(|it| dir.path().join(it));
+        fs::rename(&path, &away).and_then(|()| fs::create_dir(&disk)).unwrap();
+        std::os::unix::fs::symlink(&disk, &path).unwrap();
+        let mut backup = open();
+        backup.add(slots(&fixture, 2));
+        fs::remove_dir(&disk).and_then(|()| fs::rename(&away, &disk)).unwrap();
+
+        backup.wanted(Round(0));
+        // The second has failed to read its witness's other file.
+        for backup in [open(), Backup::open(dir.path(), None)] {
+            for round in [1, 2] {
+                let wanted = Wanted { round: Round(1), slot: Some(at(round, 0)) };
+                assert!(
+                    backup.excerpt(wanted) == slots(&fixture, round),
+                    "it has lost round {round}"
+                );
+            }
+        }
+    }
+
     #[test]
     fn it_is_bounded_whether_the_log_absorbs_rounds_or_not() {
         let (fixture, dir) = (Fixture::new(4), tempfile::tempdir().unwrap());
-        let mut backup = Backup::open(dir.path(), &Kept::default());
+        let mut backup = Backup::open(dir.path(), Some(&Kept::default()));
         for round in 1..=40 {
             backup.wanted(Round(round - 1));
             backup.add(slots(&fixture, round));
@@ -252,11 +323,11 @@ mod tests {
             let dir = tempfile::tempdir().unwrap();
             let seen = Seen { round: rounds.last().copied().map(round), ..Seen::default() };
             let kept = Kept { seen, draft: None };
-            let mut backup = Backup::open(dir.path(), &kept);
+            let mut backup = Backup::open(dir.path(), Some(&kept));
             rounds.iter().for_each(|&it| backup.add_round(round(it)));
             // The ledger sends none that is older than a backup keeps.
             let oldest = Round(kept.seen.number().0.saturating_sub(Excerpt::KEPT_ROUNDS) + 1);
-            let wanted = Backup::open(dir.path(), &kept).wanted(Round(0)).round;
+            let wanted = Backup::open(dir.path(), Some(&kept)).wanted(Round(0)).round;
             assert_eq!(wanted.max(oldest), Round(first_lacking).max(oldest), "{rounds:?}");
         }
     }

@@ -141,13 +141,16 @@ impl Memory {
     /// show, until the ledger or a peer has told it again.
     pub(crate) fn open(dir: &Path, committee: &Committee) -> Self {
         let path = dir.join(FILE_NAME);
-        let bytes = larkspur_store::small_file::read(&path).unwrap_or_default();
+        let read = larkspur_store::small_file::read(&path);
+        let is_read = !read.as_ref().is_err_and(|it| it.kind() != io::ErrorKind::NotFound);
+        let bytes = read.unwrap_or_default();
         let intact = bytes.chunks(SLOT_BYTES).filter_map(decode_slot);
         let signed = intact.filter(|(_, kept)| kept.verify(committee).is_ok());
         let (writes, mut kept) = signed.max_by_key(|&(writes, _)| writes).unwrap_or_default();
         // A slot that is damaged or cut off may have been the newer one.
         kept.seen.is_complete &= bytes.chunks(SLOT_BYTES).filter_map(decode_slot).count() == 2;
-        let (file, backup) = (Some(SlotFile { path, writes }), Backup::open(dir, &kept));
+        let (file, backup) =
+            (Some(SlotFile { path, writes }), Backup::open(dir, is_read.then_some(&kept)));
         Self { kept: watch::Sender::new(kept), file: file.into(), backup: backup.into() }
     }
 

@@ -1,9 +1,9 @@
 //! The ledger takes from its archives what members no longer have (G17, G22f, G29).
 
-use std::{fs, num::NonZero};
+use std::fs;
 
 use larkspur_archive::{Access, Archive, Archives, Chunk, EncodedChunk, Head, Location, Object};
-use larkspur_ledger::{Pruning, Restored, Service};
+use larkspur_ledger::{Restored, Service};
 use larkspur_proof::{codec::Codec, merkle::History, *};
 
 use crate::{
@@ -75,8 +75,7 @@ fn lose_directories(ledger: &mut TestLedger) {
 }
 
 async fn restore(ledger: &TestLedger, archives: &[Archive]) -> Restored {
-    let pruning = Pruning { copies: NonZero::<usize>::MIN, retention_seconds: 3_600 };
-    Service::restore(ledger.config(), archives, pruning).await.unwrap()
+    Service::restore(ledger.config(), archives, None, 3_600).await.unwrap()
 }
 
 #[tokio::test]

@@ -1,10 +1,10 @@
 //! Pruning, repair and restoring. `docs/known-issues.md` describes each bug that is open.
 
-use std::{fs, num::NonZero, time::Duration};
+use std::{fs, num::NonZero, process::Command, time::Duration};
 
 use larkspur_api::Code;
-use larkspur_archive::{Access, Archive, Archives, Chunk, EncodedChunk, Head, Location};
-use larkspur_ledger::{DiskError, Pruning, Service, ServiceError};
+use larkspur_archive::{Access, Archive, Archives, Chunk, EncodedChunk, Head, Location, Object};
+use larkspur_ledger::{DiskError, Service, ServiceError};
 use larkspur_proof::{codec::Codec, fixtures::Log, *};
 use larkspur_store::fixtures::FailingReads;
 use tokio::time::{sleep, timeout};
@@ -50,12 +50,18 @@ impl Archived {
         Self { ledger, archive, log, first: batches[0].entries.transactions()[0].clone() }
     }
 
-    /// The same once the ledger has pruned its first file, of 32 MiB.
-    async fn pruned() -> Self {
+    /// The same once the ledger no longer needs its first file, of 32 MiB.
+    async fn due() -> Self {
         let mut it = Self::new(2, 10).await;
         let opener = it.log.absorb(now_ms(), &it.ledger.inbox(Round(1)).await, Vec::new());
         it.ledger.post(&[&opener]).await.unwrap();
         it.ledger.close().await;
+        it
+    }
+
+    /// The same once it has pruned that.
+    async fn pruned() -> Self {
+        let mut it = Self::due().await;
         it.restart_with_the_archive();
         let is_pruned = async || it.ledger.copies(LOG_FILE).iter().all(|file| !file.exists());
         eventually("it prunes", is_pruned).await;
@@ -68,10 +74,14 @@ impl Archived {
     }
 
     async fn restore(&self) -> Result<Height, ServiceError> {
-        let pruning = Pruning { copies: NonZero::<usize>::MIN, retention_seconds: u32::MAX.into() };
-        Ok(Service::restore(self.ledger.config(), std::slice::from_ref(&self.archive), pruning)
-            .await?
-            .height)
+        Ok(Service::restore(
+            self.ledger.config(),
+            std::slice::from_ref(&self.archive),
+            None,
+            u32::MAX.into(),
+        )
+        .await?
+        .height)
     }
 
     fn empty_both_directories(&mut self) {
@@ -83,8 +93,7 @@ impl Archived {
 }
 
 #[tokio::test]
-#[should_panic(expected = "a new transaction is called pruned")]
-async fn known_issue_after_the_lifetime_is_raised_a_ledger_that_prunes_calls_new_ids_pruned() {
+async fn after_the_lifetime_is_raised_a_ledger_that_prunes_calls_no_new_id_pruned() {
     let Archived { ledger, mut log, .. } = Archived::pruned().await;
     let [unsent] = ledger.transactions();
     assert_eq!(ledger.inclusion(&unsent).await, Err(Code::NotFound));
@@ -167,4 +176,46 @@ async fn known_issue_a_file_that_cannot_be_read_stops_every_start() {
     assert!(reads.has_struck());
     started.expect("it does not start, though its other directory is whole");
     assert_eq!(ledger.inclusion(&first).await, Ok(Settled(at(0, 0))));
+}
+
+/// The archive's last chunk is a pipe, so each restore lasts until the test ends it.
+#[tokio::test]
+async fn a_restore_does_not_prune_a_backup_by_fewer_archives_than_the_ledger_may_need() {
+    let mut it = Archived::due().await;
+    it.ledger.stop();
+    let certified = it.log.append(it.log.last.log_time_ms + 1, Vec::new()).certified;
+    it.archive.write_head(&Head { certified, round: Round(0) }).await.unwrap();
+    let pipe = it.ledger.file(&format!("archive/{}", Object::Headers(Chunk(2))));
+    let is_pruned = async || it.ledger.copies(LOG_FILE).iter().any(|file| !file.exists());
+    for copies in [0, 2, 1].map(NonZero::new) {
+        assert!(Command::new("mkfifo").arg(&pipe).status().unwrap().success());
+        let watch = async {
+            let patience = Duration::from_secs(if copies == NonZero::new(1) { 40 } else { 3 });
+            let pruned = timeout(patience, eventually("it prunes", is_pruned)).await;
+            let writer = fs::File::options().read(true).write(true).open(&pipe).unwrap();
+            fs::remove_file(&pipe).unwrap();
+            (pruned.is_ok(), writer)
+        };
+        let archives = std::slice::from_ref(&it.archive);
+        let (_, (has_pruned, _)) =
+            tokio::join!(Service::restore(it.ledger.config(), archives, copies, 1), watch);
+        assert_eq!(has_pruned, copies == NonZero::new(1), "{copies:?}");
+    }
+}
+
+/// The backlog lies in one segment, so no batch absorbs a later round until all of it is posted.
+#[tokio::test]
+#[should_panic(expected = "it makes no room for the rest of the backlog")]
+async fn known_issue_a_backlog_that_is_larger_than_a_pruning_ledgers_disk_never_settles() {
+    let mut it = Archived::new(2, 10).await;
+    it.ledger.min_free_disk_bytes = u64::MAX;
+    it.restart_with_the_archive();
+    let next = it.log.append(it.log.last.log_time_ms + 1, Vec::new());
+    assert_eq!(it.ledger.post(&[&next]).await, Err(Code::DiskFull));
+    let pruned = timeout(Duration::from_secs(10), async {
+        while it.ledger.copies(LOG_FILE).iter().any(|file| file.exists()) {
+            sleep(Duration::from_millis(100)).await;
+        }
+    });
+    pruned.await.expect("it makes no room for the rest of the backlog");
 }
