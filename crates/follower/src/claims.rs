@@ -293,8 +293,8 @@ impl Shared {
         match self.off_thread(move |shared| Ok(shared.reader.certified_header(height))).await? {
             Ok(Some(certified)) => Ok(Ok(certified)),
             Ok(None) => Ok(self.archive.certified_in(height, &self.known()).await),
-            // It awaits repair (W6), and the claim can be judged then.
-            Err(larkspur_store::Error::Damaged(_)) => Ok(Err(Code::Internal.into())),
+            // The claim can be judged once it is repaired (W6), or can be read (W15).
+            Err(error) if error.is_damaged_or_unread() => Ok(Err(Code::Internal.into())),
             Err(error) => Err(error.into()),
         }
     }

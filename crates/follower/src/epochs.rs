@@ -69,6 +69,20 @@ impl Shared {
         Ok(())
     }
 
+    /// Writes the file again if it has been lost or damaged since it was saved.
+    fn restore_closing_proofs(&self) -> Result<(), Error> {
+        let (saved, known) = (self.saved_epoch.lock(), self.known());
+        if *saved == known.pinned().epoch() || *saved != known.newest().epoch() {
+            return Ok(());
+        }
+        let whole = known.closing_proofs();
+        if fs::read(self.config.data.join(FILE_NAME)).is_ok_and(|found| found == whole) {
+            return Ok(());
+        }
+        tracing::warn!("the closing proofs are missing or damaged: writing them again");
+        files::write(&self.config.data, FILE_NAME, &whole)
+    }
+
     /// Runs the tasks that talk to the sources, afresh for each committee.
     pub(crate) async fn watch_sources(self: &Arc<Self>) -> Result<Infallible, Error> {
         loop {
@@ -108,6 +122,9 @@ impl Shared {
             }
             if known.newest().epoch() > epoch {
                 return Ok(known.newest().clone());
+            }
+            if let Err(error) = self.off_thread(Self::restore_closing_proofs).await {
+                tracing::error!(%error, "cannot restore the closing proofs");
             }
             sleep(self.config.poll_interval).await;
         }

@@ -40,7 +40,7 @@ impl Shared {
     /// For a round in a source's status. It waits for no repair, as the next status has it again.
     pub(crate) async fn compare_round(self: &Arc<Self>, round: FinalRound) -> Result<(), Error> {
         match self.off_thread(move |shared| shared.check_settlement(&round)).await {
-            Err(Error::Log(larkspur_store::Error::Damaged(_))) => Ok(()),
+            Err(Error::Log(error)) if error.is_damaged_or_unread() => Ok(()),
             outcome => outcome,
         }
     }
@@ -91,16 +91,16 @@ impl Shared {
         }
     }
 
-    /// Runs a check that reads the log. A damaged batch is fetched again meanwhile (W6), so the
-    /// check is repeated until it meets none.
+    /// Runs a check that reads the log. A damaged batch is fetched again meanwhile (W6), and a failed
+    /// read may pass (W15), so the check is repeated until it meets neither.
     pub(crate) async fn until_repaired<T: Send + 'static>(
         self: &Arc<Self>,
         check: impl Fn(&Self) -> Result<T, Error> + Clone + Send + 'static,
     ) -> Result<T, Error> {
         loop {
             match self.off_thread(check.clone()).await {
-                Err(Error::Log(damage @ larkspur_store::Error::Damaged(_))) => {
-                    tracing::warn!(%damage, "a check waits for the ledger's copy of a batch");
+                Err(Error::Log(error)) if error.is_damaged_or_unread() => {
+                    tracing::warn!(%error, "a check waits until a batch can be read");
                 }
                 outcome => return outcome,
             }

@@ -1,6 +1,8 @@
 //! The committees that a member knows of. It keeps their closing proofs, and asks for those that it
 //! has missed.
 
+mod own_log;
+
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use larkspur_api::{
@@ -36,7 +38,7 @@ pub struct Epochs {
 }
 
 impl Epochs {
-    /// Reads each copy of the file as far as it is intact. What none has is fetched again.
+    /// Reads each copy of the file as far as it is intact, and then the log. The rest is fetched again.
     pub fn load(pinned: Arc<Committee>, log: Reader) -> Result<Self, larkspur_store::Error> {
         let (mut known, copies) = (Committees::from(pinned), log.closing_proofs()?);
         for copy in &copies {
@@ -44,8 +46,13 @@ impl Epochs {
                 tracing::warn!(%error, "a closing proof on the disk is damaged");
             }
         }
+        while let Some(proof) = own_log::closing_proof(&log, known.newest().epoch())
+            && known.learn(&proof) == Ok(true)
+        {
+            tracing::warn!(epoch = proof.header().epoch, "took a closing proof from the log");
+        }
         let whole = known.closing_proofs();
-        if !whole.is_empty() && copies.iter().any(|copy| *copy != whole) {
+        if !whole.is_empty() {
             log.save_closing_proofs(&whole)?;
         }
         Ok(Self { known: watch::Sender::new(Arc::new(known)), log, learning: Mutex::default() })
@@ -103,6 +110,7 @@ impl Epochs {
             for url in member.map(|it| &it.url).into_iter().chain([&ledger_url]) {
                 calls.spawn(self.clone().ask(url.clone()));
             }
+            calls.spawn(self.clone().look_in_log());
             let (mut height, mut since) = (newest(), Instant::now());
             let is_closing = || status.borrow().plan.is_some_and(|plan| plan.is_submitted);
             while since.elapsed() < if is_closing() { PATIENCE_WITH_A_PLAN } else { patience } {
@@ -115,16 +123,28 @@ impl Epochs {
         }
     }
 
+    /// The log may have a proof that could not be verified until an earlier one had been fetched.
+    async fn look_in_log(self: Arc<Self>) -> Option<()> {
+        let look = move || {
+            let proof = own_log::closing_proof(&self.log, self.known().newest().epoch())?;
+            self.try_to_learn(&proof).then_some(())
+        };
+        spawn_blocking(look).await.ok()?
+    }
+
+    fn try_to_learn(&self, proof: &ClosingProof) -> bool {
+        let learnt = self.learn(proof);
+        learnt
+            .inspect_err(|error| tracing::error!(%error, "cannot keep a closing proof"))
+            .unwrap_or(false)
+    }
+
     async fn ask(self: Arc<Self>, url: String) -> Option<()> {
         let source = dial(url).await.ok()?;
         loop {
             let after = self.known().newest().epoch();
             let (page, epochs) = (closings(source.clone(), after).await.ok()?, self.clone());
-            let learn = move |proof| {
-                let learnt = epochs.learn(&proof);
-                learnt.inspect_err(|error| tracing::error!(%error, "cannot keep a closing proof"))
-            };
-            let learn_all = move || page.into_iter().all(|proof| learn(proof).unwrap_or(false));
+            let learn_all = move || page.iter().all(|proof| epochs.try_to_learn(proof));
             spawn_blocking(learn_all).await.ok()?;
             (self.known().newest().epoch() > after).then_some(())?;
         }

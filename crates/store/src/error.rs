@@ -133,6 +133,11 @@ impl From<Error> for OpenError {
 }
 
 impl Error {
+    /// Whether the same read may succeed later: once a repair has come (W11), or the device answers (W15).
+    pub fn is_damaged_or_unread(&self) -> bool {
+        matches!(self, Self::Damaged(_) | Self::ReadFailed { .. })
+    }
+
     pub(crate) fn damaged(path: &Path, what: impl ToString) -> Self {
         Self::Damaged(Damage { path: path.into(), what: what.to_string() })
     }

@@ -9,6 +9,7 @@ use std::{
     collections::BTreeMap,
     ops::Range,
     path::PathBuf,
+    sync::atomic::Ordering::SeqCst,
     time::{Duration, Instant, SystemTime},
 };
 
@@ -152,7 +153,14 @@ pub fn has_main_files(log: &Log) -> bool {
             && (is_first_lost || has(directory.numbered(Kind::Log, files.start)))
             && has(directory.numbered(Kind::Log, files.end))
             && (!has_openings || directory.named(OPENINGS).exists())
+            && log.closing_proofs.is_in(directory)
     })
+}
+
+/// Whether files have gone whose batches may not be marked for repair yet. The main files come back
+/// before that, but their loss is reported first, so this holds until a later check has ended.
+pub fn has_uncounted_losses(log: &Log) -> bool {
+    !has_main_files(log) || log.directory.damage_found() > log.damage_before_check.load(SeqCst)
 }
 
 fn check_replacement(log: &Log, height: Height) -> Result<(), Error> {

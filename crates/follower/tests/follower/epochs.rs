@@ -182,3 +182,14 @@ async fn a_runner_goes_through_every_epoch_and_resumes_in_any() {
         run(&stage, finality, &state, 6).await.unwrap();
     }
 }
+
+#[tokio::test]
+async fn closing_proofs_that_are_lost_while_it_runs_are_written_again() {
+    let (mut stage, _) = three_epochs().await;
+    stage.start();
+    stage.until_height(Height(5)).await;
+    let path = stage.watcher_file("closing-proofs");
+    let whole = std::fs::read(&path).unwrap();
+    std::fs::remove_file(&path).unwrap();
+    eventually("it is back", async || std::fs::read(&path).ok().filter(|it| *it == whole)).await;
+}

@@ -8,6 +8,7 @@ use larkspur_proof::{
     Batch, CertifiedHeader, Committee, Entries, FinalRound, Height, Inbox, Position, Round,
     codec::Codec,
 };
+use larkspur_store::fixtures::FailingReads;
 use serde_json::json;
 
 use crate::{
@@ -80,6 +81,22 @@ async fn checks_that_meet_a_damaged_batch_wait_for_its_repair() {
     stage.start();
     stage.until_status("members_answering", json!([0, 1, 2, 3])).await;
     stage.settle(&ours).await;
+    stage.until_status("checked_round", json!(1)).await;
+    assert_eq!(stage.alarms().await, []);
+}
+
+#[tokio::test]
+async fn checks_that_meet_a_read_error_are_tried_again() {
+    let (mut stage, mut ours) = Stage::new().await;
+    stage.serve(0..4, ours.add(0..2));
+    stage.start();
+    stage.until_settled(&ours).await;
+    // The store's own threads read far less often than the checks do.
+    for _ in 0..20 {
+        let failing = FailingReads::of(stage.watcher_file("log/000000000001.log"), 0..u64::MAX);
+        eventually("a read fails", async || failing.has_struck().then_some(())).await;
+    }
+    stage.serve(0..4, absorb(&mut ours, &round(&stage, 1).await));
     stage.until_status("checked_round", json!(1)).await;
     assert_eq!(stage.alarms().await, []);
 }

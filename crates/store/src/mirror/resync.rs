@@ -150,7 +150,9 @@ impl Resync {
         }
         let replaced = log.catalog().replaced.clone();
         for batch in replaced {
-            mend_replacement(log, batch.height).unless_damaged_or_unread()?;
+            if !is_mended(mend_replacement(log, batch.height))? {
+                self.suspect_replacement(batch.height);
+            }
         }
         let (files, mut pending) = (log.catalog().finished_files(), self.pending());
         if pending.unscrubbed.end <= files.start {
@@ -162,7 +164,7 @@ impl Resync {
     /// Reads one more file of that round, newest first, if `pause` has passed since the last.
     pub fn scrub(&self, log: &Log, pause: Duration) -> Result<(), Error> {
         let (first_file, mut pending) = (log.catalog().first_file, self.pending());
-        if pending.scrubbed.is_some_and(|it| it.elapsed() < pause) || !pending.suspect.is_empty() {
+        if pending.scrubbed.is_some_and(|it| it.elapsed() < pause) {
             return Ok(());
         }
         let Some(number) = pending.unscrubbed.next_back().filter(|&it| it >= first_file) else {
@@ -170,12 +172,21 @@ impl Resync {
         };
         pending.scrubbed = Some(Instant::now());
         drop(pending);
-        mend_file(log, number, None).unless_damaged_or_unread().map(drop)
+        if !is_mended(mend_file(log, number, None))? {
+            self.suspect_file(number);
+        }
+        Ok(())
     }
 
     fn pending(&self) -> MutexGuard<'_, Pending> {
         self.0.lock().expect(NO_PANIC)
     }
+}
+
+/// A file of which the scrubber cannot read one copy is not known to be in both directories.
+fn is_mended(outcome: Result<(), Error>) -> Result<bool, Error> {
+    let outcome = outcome.inspect_err(|error| tracing::warn!(%error, "cannot scrub"));
+    Ok(outcome.unless_damaged_or_unread()?.is_some())
 }
 
 /// A copy that was taken before its file was finished ends sooner, or in zeros.

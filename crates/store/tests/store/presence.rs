@@ -1,10 +1,10 @@
 //! Files that go missing while the store is open and idle (W21). The scrubber's first pass is over
 //! long before, and its next is ten minutes away.
 
-use std::{fs, path::Path};
+use std::{fs, path::Path, time::Duration};
 
 use larkspur_proof::Height;
-use larkspur_store::{Error, Options, Store};
+use larkspur_store::{Error, Options, Store, fixtures::FailingReads};
 
 use crate::{mirror::*, support::*};
 
@@ -281,5 +281,34 @@ fn the_batches_of_a_file_that_no_directory_has_are_marked_for_repair() {
         assert_eq!(repairer.missing_batches(), 0);
         lose(&disk.files(".batch")[4]);
         wait_until(|| repairer.wants(Height(5)));
+    }
+}
+
+#[test]
+fn closing_proofs_are_back_in_either_directory_once_the_gauge_is_0() {
+    for (lose, side) in LOSSES.into_iter().zip([1, 0, 1]) {
+        let disks = [Disk::new(), Disk::new()];
+        let store = running(&disks);
+        store.reader.save_closing_proofs(b"proofs").unwrap();
+        lose(&disks[side].file("closing-proofs"));
+        wait_until(|| store.reader.unmirrored_batches() == 0);
+        assert_eq!(store.reader.closing_proofs().unwrap(), [b"proofs"; 2]);
+        edit(&disks[side].file("closing-proofs"), |bytes| bytes[0] ^= 1);
+        wait_until(|| store.reader.closing_proofs().unwrap() == [b"proofs"; 2]);
+    }
+}
+
+/// Only the scrubber reads the mirror while the data directory is intact.
+#[test]
+fn a_file_that_the_scrubber_cannot_read_in_the_mirror_counts_as_unmirrored() {
+    let disks = [Disk::new(), Disk::new()];
+    drop(running(&disks));
+    let options = Options { scrub_period: Duration::ZERO, ..options() };
+    let ([data, mirror], committee) = (disks.each_ref().map(Disk::path), FIXTURE.committee.clone());
+    let store = Store::open_with_mirror(data, Some(mirror), committee, options).unwrap();
+    for name in ["000000000003.batch", "000000000002.log"] {
+        wait_until(|| store.reader.unmirrored_batches() == 0);
+        let _failing = FailingReads::of(disks[1].file(name), 0..u64::MAX);
+        wait_until(|| store.reader.unmirrored_batches() > 0);
     }
 }
