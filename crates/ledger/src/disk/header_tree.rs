@@ -4,9 +4,11 @@
 //! grows. It needs no checksums: whatever is read from it is checked against a signed root.
 
 use std::{
+    collections::BTreeMap,
     fs::File,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
+    sync::Mutex,
 };
 
 use larkspur_proof::{
@@ -23,11 +25,14 @@ const NODE_BYTES: u64 = size_of::<Digest>() as u64;
 pub(super) struct HeaderTree {
     file: File,
     path: PathBuf,
+    /// The node that was written last at each level, and the height that it ends with. These are all
+    /// that the next header needs, so a rebuild reads nothing of the file.
+    written: Mutex<BTreeMap<u32, (u64, Digest)>>,
 }
 
 impl HeaderTree {
     pub(super) fn open(path: &Path) -> Result<Self, DiskError> {
-        Ok(Self { file: super::open_file(path)?, path: path.to_owned() })
+        Ok(Self { file: super::open_file(path)?, path: path.to_owned(), written: Mutex::default() })
     }
 
     /// Writes the header's leaf and the nodes that it completes. Earlier ones must be there.
@@ -35,10 +40,15 @@ impl HeaderTree {
         let before = header.height.0 - 1;
         let mut node = merkle::header_leaf(&header.digest());
         let mut nodes = node.to_bytes();
+        let mut written = self.written.lock().expect("nothing panics while it is held");
         for level in 0..before.trailing_ones() {
-            node = merkle::node(&self.node(header.height.0 - (1 << level), level)?, &node);
+            let last = header.height.0 - (1 << level);
+            let left = written.get(&level).filter(|it| it.0 == last);
+            let left = left.map_or_else(|| self.node(last, level), |it| Ok(it.1))?;
+            node = merkle::node(&left, &node);
             node.write(&mut nodes);
         }
+        written.insert(before.trailing_ones(), (header.height.0, node));
         self.file.write_all_at(&nodes, bytes_of_tree(before)).at(&self.path)
     }
 
@@ -89,6 +99,22 @@ mod tests {
     use larkspur_proof::fixtures::Fixture;
 
     use super::*;
+
+    /// The writer rebuilds the tree if it cannot add a header, and stops if that fails too.
+    #[test]
+    fn the_tree_can_be_rebuilt_while_its_file_fails_reads() {
+        let dir = tempfile::tempdir().unwrap();
+        let (path, mut history) = (dir.path().join("tree"), History::default());
+        let mut tree = HeaderTree::open(&path).unwrap();
+        tree.file = File::options().write(true).open(&path).unwrap();
+        let genesis = Header::genesis(&Fixture::new(4).committee);
+        for height in (1..=70).map(Height) {
+            let header = Header { height, ..genesis.clone() };
+            tree.put(&header).unwrap();
+            history.push(&header.digest());
+        }
+        assert_eq!(HeaderTree::open(&path).unwrap().history(Height(70)).unwrap(), history);
+    }
 
     #[test]
     fn every_path_in_every_prefix_leads_to_the_history_root() {

@@ -1,4 +1,4 @@
-//! Last copies (G23a). A start that fills one directory from the other may find a batch damaged there.
+//! Last copies (G23a). A start that fills one directory from the other may find damage there.
 //! The directory that was replaced may then have the last intact copy, and its operator will delete
 //! it once the ledger answers.
 
@@ -11,12 +11,14 @@ use larkspur_chain::{ChainState, HistoryBound};
 use larkspur_proof::{Committee, Height, Round};
 use larkspur_store::durable::sync_name;
 
-use super::{At, Directories, DiskError, Rounds, batches::HeaderRecord, mirror::Mirror};
+use super::{
+    At, Directories, DiskError, Rounds, batches::HeaderRecord, label::LABEL_BYTES, mirror::Mirror,
+};
 
 /// A file of this name, in either directory, says that there is no replaced directory to go back to.
 pub(super) const LOST_MARK: &str = "other-directory-lost";
 
-/// Decides which batches a start may leave without an intact copy.
+/// Decides which batches and records a start may leave without an intact copy.
 pub(super) struct LastCopies<'a> {
     pub(super) dirs: &'a Directories,
     /// The first committee has the shortest lifetime, and so promises the least history.
@@ -32,7 +34,17 @@ impl LastCopies<'_> {
         if self.marks().next().is_some() || self.is_kept_by_members(height)? {
             return Ok(());
         }
-        Err(DiskError::LastCopy(store.into(), height))
+        Err(DiskError::LastCopy(store.into(), format!("batch {height}")))
+    }
+
+    /// The intact records of `file` end at `reached`, and should at `end`. It fails if one directory
+    /// is yet to get the damaged one, unless the operator has given that up.
+    pub(super) fn may_copy(&self, file: &Mirror, reached: u64, end: u64) -> Result<(), DiskError> {
+        if reached >= end || self.marks().next().is_some() {
+            return Ok(());
+        }
+        let record = format!("the record at byte {}", LABEL_BYTES as u64 + reached);
+        file.only_copy_at(reached)?.map_or(Ok(()), |it| Err(DiskError::LastCopy(it.into(), record)))
     }
 
     /// The operator's word holds for one start.

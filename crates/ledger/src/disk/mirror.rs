@@ -3,11 +3,13 @@
 //! A record is synced to both copies before anything rests on it. A read takes it from either, and
 //! writes it again where it is corrupt or missing.
 
+mod unreadable;
+
 use std::{
     fs::{self, File},
     io::{self, Seek, SeekFrom},
     os::unix::fs::FileExt,
-    path::PathBuf,
+    path::{Path, PathBuf},
     sync::{
         Arc, Mutex, MutexGuard, RwLock,
         atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
@@ -85,7 +87,11 @@ impl Mirror {
         self.is_scrubbed.load(SeqCst)
     }
 
-    pub(super) fn note_scrubbed(&self) {
+    /// Every record has been read since [`Self::failed_reads`] returned `failed_before`.
+    pub(super) fn note_scrubbed(&self, failed_before: [u64; 2]) {
+        for (copy, before) in self.copies.iter().zip(failed_before) {
+            _ = copy.failed_reads.compare_exchange(before, 0, SeqCst, SeqCst);
+        }
         self.is_scrubbed.store(true, SeqCst);
     }
 
@@ -142,6 +148,14 @@ impl Mirror {
             offset += record.bytes();
         }
         if offset < at_least { Err(self.damaged(offset)) } else { Ok(offset) }
+    }
+
+    /// If one copy has no byte at `offset`, the other one.
+    pub(super) fn only_copy_at(&self, offset: u64) -> Result<Option<&Path>, DiskError> {
+        let [first, second] = &self.copies;
+        let (shorter, longer) =
+            if first.len()? < second.len()? { (first, second) } else { (second, first) };
+        Ok((shorter.len()? <= LABEL_BYTES as u64 + offset).then_some(&longer.path))
     }
 
     /// Makes both copies end at `end`, durably. What this removes is first set aside. A short copy
@@ -326,6 +340,8 @@ struct CopyFile {
     /// It was found missing while the ledger ran, and is not yet restored and synced.
     is_restoring: AtomicBool,
     repairs: AtomicU64,
+    /// Since the scrubber last read all of it without a failure.
+    failed_reads: AtomicU64,
     /// An offset, or `u64::MAX` if all of the file counts.
     disregarded_from: AtomicU64,
 }
@@ -334,7 +350,7 @@ impl CopyFile {
     fn open(path: PathBuf) -> Result<Self, DiskError> {
         let (repairs, disregarded_from) = (AtomicU64::new(0), AtomicU64::new(u64::MAX));
         let (file, is_restoring) = (RwLock::new(super::open_file(&path)?.into()), false.into());
-        Ok(Self { file, path, is_restoring, repairs, disregarded_from })
+        Ok(Self { file, path, is_restoring, repairs, failed_reads: 0.into(), disregarded_from })
     }
 
     fn file(&self) -> Arc<File> {
@@ -382,7 +398,11 @@ impl CopyFile {
         let mut bytes = vec![0; len];
         match self.file().read_exact_at(&mut bytes, start) {
             Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(None),
-            result => result.map(|()| Some(bytes.into())).at(&self.path),
+            Err(error) => {
+                self.failed_reads.fetch_add(1, SeqCst);
+                Err(error).at(&self.path)
+            }
+            Ok(()) => Ok(Some(bytes.into())),
         }
     }
 
@@ -467,8 +487,6 @@ impl CopyFile {
 
 #[cfg(test)]
 mod tests {
-    use std::path::Path;
-
     use super::{super::label::LedgerId, *};
 
     fn mirror(dir: &Path, ledger: u8, kind: Kind) -> Mirror {
@@ -518,6 +536,48 @@ mod tests {
             assert!(matches!(mirror.resume_at(18, 18, 18), Err(DiskError::Io(..))));
             assert_eq!(fs::read(&mirror.copies[failing].path).unwrap(), intact);
         }
+    }
+
+    #[test]
+    fn a_copy_that_fails_a_read_is_counted_until_it_is_replaced_and_scrubbed() {
+        for failing in [0, 1] {
+            let dir = tempfile::tempdir().unwrap();
+            let mirror = written(dir.path());
+            fail_reads(&mirror.copies[failing]);
+            assert_eq!(mirror.read(9).unwrap(), [2][..]);
+            assert_eq!(mirror.unreadable_copies(), 1);
+            let scrub = || {
+                let failed_before = mirror.failed_reads();
+                mirror.read_all(0, mirror.end()).unwrap();
+                mirror.note_scrubbed(failed_before);
+                mirror.unreadable_copies()
+            };
+            assert_eq!(scrub(), 1);
+
+            // A record is appended while the new file is being written.
+            let mut late = Some(3u8);
+            let goes_on = || mirror.append(late.take().as_slice()).is_ok();
+            mirror.replace_unreadable(goes_on).unwrap();
+            assert_eq!((mirror.unreadable_copies(), scrub()), (1, 0));
+            mirror.append(&[4u8]).unwrap();
+            let [first, second] = mirror.copies.each_ref().map(|it| fs::read(&it.path).unwrap());
+            assert!(first == second && first.len() == LABEL_BYTES + 36);
+        }
+    }
+
+    #[test]
+    fn a_copy_that_fails_a_read_stays_if_the_other_lacks_a_record() {
+        let dir = tempfile::tempdir().unwrap();
+        let mirror = written(dir.path());
+        let intact = fs::read(&mirror.copies[0].path).unwrap();
+        mirror.copies[1].write(9, &[0; 9]).unwrap();
+        fail_reads(&mirror.copies[0]);
+        mirror.read(0).unwrap();
+        mirror.replace_unreadable(|| true).unwrap_err();
+        assert_eq!(
+            (fs::read(&mirror.copies[0].path).unwrap(), mirror.unreadable_copies()),
+            (intact, 1)
+        );
     }
 
     #[test]

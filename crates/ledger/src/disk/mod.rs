@@ -40,7 +40,7 @@ use std::{
     sync::Arc,
 };
 
-use larkspur_proof::{FinalRound, Height, Round, Transaction};
+use larkspur_proof::{FinalRound, Round, Transaction};
 
 pub(crate) use self::{
     batches::{BatchWriter, Batches},
@@ -93,13 +93,14 @@ pub enum DiskError {
     /// Each directory has run without the other, and they contradict each other (G23).
     #[error("{0} and {1} have diverged: each has recorded something that the other contradicts")]
     Diverged(PathBuf, PathBuf),
-    /// A directory is being restored, and the other lacks a batch that members may have pruned (G23a).
+    /// A directory is being restored, and the other lacks something that members may not have (G23a).
     #[error(
-        "batch {1} is not intact in {0}, so the directory that was replaced may have its last copy. \
-         Start with that one again, and replace it once the metrics `unscrubbed` and \
-         `damaged_batches` are 0. If it is lost, create the file `{LOST_MARK}` in either directory"
+        "{1} is not intact in {0}, so the directory that was replaced may have its last copy. \
+         Start with that one again, and replace it once the metrics `unscrubbed`, \
+         `damaged_batches` and `missing_copies` are 0. If it is lost, create the file \
+         `{LOST_MARK}` in either directory"
     )]
-    LastCopy(PathBuf, Height),
+    LastCopy(PathBuf, String),
     /// The ledger was shown its own signature on something that the directory does not have (G22).
     #[error("{0} is out of date: the ledger has signed {1}, which this directory does not have")]
     OutOfDate(PathBuf, String),

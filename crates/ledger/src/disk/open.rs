@@ -1,7 +1,7 @@
 //! Opening the directories (G13, G23). It first checks that they hold one history and decides where
 //! each file ends, and only then changes any.
 
-use std::{path::PathBuf, sync::Arc};
+use std::{ops::Range, path::PathBuf, sync::Arc};
 
 use larkspur_proof::{Committee, Height, Round, codec::Codec};
 
@@ -55,6 +55,11 @@ impl Disk {
         let committed_forced = saved.map_or(0, |point| point.forced_end);
         let forced_end = rounds.forced.find_end(open_start, committed_forced)?;
         let posted = posted_height(&headers, &stores, settled, saved)?;
+        let last_copies =
+            LastCopies { dirs, committee, headers: &headers, rounds: &rounds, settled };
+        last_copies.may_copy(&rounds.rounds, shared_rounds.end, round.0 * ROUND_BYTES)?;
+        last_copies.may_copy(&rounds.forced, shared_forced.end, forced_end)?;
+        last_copies.may_copy(&headers, shared_headers.end, posted.0 * HEADER_BYTES)?;
 
         target::pass_on(dirs, points)?;
         // First, as the newer commit point would make it look like a record that has left.
@@ -63,8 +68,6 @@ impl Disk {
         // The newer commit point goes to both directories before any own file is restored. So one
         // whose restore is interrupted ends before its commit point, and cannot start alone.
         let point = saved.unwrap_or(CommitPoint { posted, ..shared });
-        let last_copies =
-            LastCopies { dirs, committee, headers: &headers, rounds: &rounds, settled };
         let stores =
             restore::open_stores(stores, &headers, committee, (posted, &point), &last_copies)?;
         last_copies.use_up_marks()?;
@@ -72,20 +75,25 @@ impl Disk {
         // A round is written only once all that it covers, and the round before, have been synced.
         let synced_rounds = committed_rounds.max(round.0.saturating_sub(1) * ROUND_BYTES);
         let synced_headers = saved.map_or(settled, |point| point.posted).0 * HEADER_BYTES;
-        headers.resume_at(shared_headers, synced_headers, posted.0 * HEADER_BYTES)?;
-        rounds.forced.resume_at(shared_forced, committed_forced.max(open_start), forced_end)?;
-        rounds.rounds.resume_at(shared_rounds, synced_rounds, round.0 * ROUND_BYTES)?;
+        headers.resume_at(shared_headers.start, synced_headers, posted.0 * HEADER_BYTES)?;
+        rounds.forced.resume_at(
+            shared_forced.start,
+            committed_forced.max(open_start),
+            forced_end,
+        )?;
+        rounds.rounds.resume_at(shared_rounds.start, synced_rounds, round.0 * ROUND_BYTES)?;
         let tree = HeaderTree::open(&dirs.data.join("header-tree"))?;
         dirs.both().into_iter().try_for_each(super::sync_with_parent)?;
 
         // What lies beyond stays there until the wait is over, so that a second start finds it too.
         let committed = CommitPoint { posted, ..point };
         let is_provisional = committed != CommitPoint { ledger, posted, round, forced_end };
-        let batches = BatchWriter::new(stores, headers.clone(), tree, rounds.clone());
+        let small_files = Arc::new(SmallFiles::new(dirs.clone()));
+        let batches =
+            BatchWriter::new(stores, headers.clone(), small_files.clone(), tree, rounds.clone());
         batches.commit_later(vec![super::stores::write_of([], &committed)])()?;
 
         let files = [rounds.rounds.clone(), rounds.forced.clone(), headers];
-        let small_files = Arc::new(SmallFiles::new(dirs.clone()));
         let _scrubber =
             Scrubber::spawn(files, small_files.clone(), batches.reader().clone()).at(&dirs.data)?;
         let (dirs, unsynced_forced) = (dirs.clone(), Vec::new());
@@ -128,18 +136,22 @@ fn commit_point(store: &FoundStore, ledger: LedgerId) -> Result<Option<CommitPoi
 }
 
 /// Compares the directories from the last round and the last header that both have committed, each
-/// of which vouches for all before it. Returns the offsets from which it compared the rounds, the
-/// forced transactions and the headers.
-fn compare(rounds: &Rounds, headers: &Mirror, shared: CommitPoint) -> Result<[u64; 3], DiskError> {
+/// of which vouches for all before it. Returns the offsets that it compared of the rounds, the forced
+/// transactions and the headers. Each range ends at the first record that neither has intact.
+fn compare(
+    rounds: &Rounds,
+    headers: &Mirror,
+    shared: CommitPoint,
+) -> Result<[Range<u64>; 3], DiskError> {
     let start_of_last = |count: u64, bytes| count.saturating_sub(1).saturating_mul(bytes);
     let from_round = start_of_last(shared.round.0, ROUND_BYTES);
-    rounds.rounds.find_end(from_round, 0)?;
+    let to_round = rounds.rounds.find_end(from_round, 0)?;
     let last = (shared.round > Round(0)).then(|| rounds.record(shared.round)).transpose()?;
     let from_forced = last.map_or(0, |last| last.forced_end);
-    rounds.forced.find_end(from_forced, 0)?;
+    let to_forced = rounds.forced.find_end(from_forced, 0)?;
     let from_header = start_of_last(shared.posted.0, HEADER_BYTES);
-    headers.find_end(from_header, 0)?;
-    Ok([from_round, from_forced, from_header])
+    let to_header = headers.find_end(from_header, 0)?;
+    Ok([from_round..to_round, from_forced..to_forced, from_header..to_header])
 }
 
 /// The directory that saved `point` gave receipts for the round after it. If the other directory

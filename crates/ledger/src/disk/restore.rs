@@ -95,8 +95,12 @@ pub(super) fn open_stores(
         let path = shorter.path.clone();
         drop(shorter);
         Store::set_aside(&path)?;
+        let folder = path.join("set-aside");
+        tracing::warn!(folder = %folder.display(), "set pruned batches aside: delete them for room");
         (shorter, height) = (FoundStore::read(&path, committee)?, Height(source_start.0 - 1));
     }
+    // A commit point follows its batches in both stores, so no crash leaves a store behind one.
+    let is_copy = height < source_end.min(point.posted);
     // A store passes over a batch only as it is opened, so each gap in the source takes a turn.
     loop {
         while height < posted && intact(&source.reader, height.next())?.is_none() {
@@ -112,6 +116,9 @@ pub(super) fn open_stores(
         let mut store = shorter.open(headers, if is_empty { Height(0) } else { height }, point)?;
         // Before anything is appended, as holes are looked for most closely in the newest files.
         fill_holes(&Stores([&source, &store].map(StoreCopy::of)), headers)?;
+        if is_copy && let Some(hole) = first_lacking_in_both(&store, &source.reader) {
+            last_copies.may_pass_over(&source_path, hole)?;
+        }
         height = append_from(&source.reader, &mut store, height, point)?;
         if height == posted {
             return Ok([source, store]);
@@ -138,6 +145,14 @@ fn fill_holes(stores: &Stores, headers: &Mirror) -> Result<(), DiskError> {
         }
     }
     stores.repair(&group)
+}
+
+/// The lowest batch that `store` is known to lack, and that `source` cannot supply.
+fn first_lacking_in_both(store: &Store, source: &Reader) -> Option<Height> {
+    let repairer = store.writer.repairer();
+    let below = |&above: &Height| repairer.wanted(above, 1).map(|it| it.0);
+    let wanted = std::iter::successors(below(&Height(u64::MAX)), below);
+    wanted.filter(|&height| source.batch(height).is_err()).last()
 }
 
 /// Appends the batches after `height` until `source` lacks one, and returns the height reached.

@@ -67,6 +67,11 @@ impl Rounds {
         self.rounds.missing_copies() + self.forced.missing_copies()
     }
 
+    /// How many have failed a read (G24b).
+    pub(crate) fn unreadable_copies(&self) -> usize {
+        self.rounds.unreadable_copies() + self.forced.unreadable_copies()
+    }
+
     /// Whether both copies of `rounds` and `forced` have been read since the start (G19).
     pub(crate) fn is_scrubbed(&self) -> bool {
         self.rounds.is_scrubbed() && self.forced.is_scrubbed()

@@ -1,7 +1,8 @@
 //! Finds and repairs damage in the background, while the other copy is still intact. One thread
-//! reads every record of the ledger's own files (G19). Another reads each new batch back from both
-//! stores, and repairs each store from the other (G24). The stores scrub their older batches.
-//! A third restores the copies that have been deleted or cut short (G24a).
+//! reads every record of the ledger's own files (G19), and replaces a copy that cannot be read (G24b).
+//! Another reads each new batch back from both stores, and repairs each store from the other (G24).
+//! The stores scrub their older batches. A third restores the copies that have been deleted or cut
+//! short (G24a).
 
 use std::{
     io,
@@ -11,7 +12,7 @@ use std::{
         mpsc::{Receiver, RecvTimeoutError, SyncSender, sync_channel},
     },
     thread::{self, JoinHandle},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use larkspur_proof::Height;
@@ -31,6 +32,8 @@ const PASS_PAUSE: Duration = Duration::from_secs(600);
 const BATCH_PAUSE: Duration = Duration::from_millis(100);
 /// How often it checks that every copy is still there.
 const PRESENCE_PAUSE: Duration = Duration::from_secs(1);
+/// Keeps a disk that fails every read from being rewritten without rest.
+const REPLACEMENT_PAUSE: Duration = Duration::from_secs(10);
 const FAILURE_PAUSE: Duration = Duration::from_secs(1);
 
 /// Dropping it stops the threads.
@@ -53,9 +56,25 @@ impl Scrubber {
             }
             ControlFlow::Continue(())
         })?;
+        let mut next_pass = Instant::now();
         scrubber.repeat("ledger-scrub", move |stopped| {
-            mirrors.iter().try_for_each(|mirror| scrub(mirror, stopped))?;
-            pause(PASS_PAUSE, stopped)
+            if Instant::now() >= next_pass {
+                mirrors.iter().try_for_each(|mirror| scrub(mirror, stopped))?;
+                next_pass = Instant::now() + PASS_PAUSE;
+            }
+            let failing = || mirrors.iter().filter(|mirror| mirror.unreadable_copies() > 0);
+            // An error that has passed needs no new file.
+            failing().try_for_each(|mirror| scrub(mirror, stopped))?;
+            let mut rest = PRESENCE_PAUSE;
+            for mirror in failing() {
+                let goes_on = || pause(Duration::ZERO, stopped).is_continue();
+                if let Err(error) = mirror.replace_unreadable(goes_on) {
+                    tracing::error!(%error, "cannot replace a copy that fails reads");
+                }
+                scrub(mirror, stopped)?;
+                rest = REPLACEMENT_PAUSE;
+            }
+            pause(rest, stopped)
         })?;
         let mut read_back_to = [posted; 2];
         scrubber.repeat("ledger-repair", move |stopped| {
@@ -92,6 +111,7 @@ impl Drop for Scrubber {
 }
 
 fn scrub(mirror: &Mirror, stopped: &Receiver<()>) -> ControlFlow<()> {
+    let failed_before = mirror.failed_reads();
     let (mut offset, mut chunk_start, end) = (0, 0, mirror.end());
     while offset < end {
         match mirror.read(offset) {
@@ -107,7 +127,7 @@ fn scrub(mirror: &Mirror, stopped: &Receiver<()>) -> ControlFlow<()> {
             pause(CHUNK_PAUSE, stopped)?;
         }
     }
-    mirror.note_scrubbed();
+    mirror.note_scrubbed(failed_before);
     ControlFlow::Continue(())
 }
 

@@ -4,7 +4,11 @@
 use std::{
     collections::BTreeMap,
     fs,
-    sync::{Mutex, MutexGuard},
+    path::Path,
+    sync::{
+        Mutex, MutexGuard,
+        atomic::{AtomicUsize, Ordering::SeqCst},
+    },
 };
 
 use larkspur_store::durable;
@@ -16,11 +20,12 @@ pub(super) type Contents = BTreeMap<&'static str, Vec<u8>>;
 pub(super) struct SmallFiles {
     dirs: Directories,
     contents: Mutex<Contents>,
+    last_missing: AtomicUsize,
 }
 
 impl SmallFiles {
     pub(super) fn new(dirs: Directories) -> Self {
-        Self { dirs, contents: Mutex::default() }
+        Self { dirs, contents: Mutex::default(), last_missing: 0.into() }
     }
 
     /// What both directories should hold, by name. Hold it while changing any of these files.
@@ -28,19 +33,35 @@ impl SmallFiles {
         self.contents.lock().expect("nothing panics while the lock is held")
     }
 
+    /// How many copies [`Self::restore_missing`] would write. While a file is being written, this is
+    /// the last count, so that a disk that hangs does not hang the admin port.
+    pub(super) fn missing_copies(&self) -> usize {
+        match self.contents.try_lock() {
+            Ok(contents) => self.missing(&contents).len(),
+            Err(_) => self.last_missing.load(SeqCst),
+        }
+    }
+
     pub(super) fn restore_missing(&self) -> Result<(), DiskError> {
-        for (name, bytes) in self.lock().iter() {
-            for dir in self.dirs.both() {
-                let path = dir.join(name);
-                // Each is overwritten in place, so something of a longer one may follow.
-                if !fs::read(&path).is_ok_and(|found| found.starts_with(bytes)) {
-                    tracing::warn!(path = %path.display(), "a copy is missing: writing it again");
-                    fs::create_dir_all(dir)
-                        .and_then(|()| durable::replace(&path, bytes))
-                        .at(&path)?;
-                }
-            }
+        let contents = self.lock();
+        for (dir, name) in self.missing(&contents) {
+            let path = dir.join(name);
+            tracing::warn!(path = %path.display(), "a copy is missing: writing it again");
+            fs::create_dir_all(dir)
+                .and_then(|()| durable::replace(&path, &contents[name]))
+                .at(&path)?;
+            self.last_missing.fetch_sub(1, SeqCst);
         }
         Ok(())
+    }
+
+    fn missing(&self, contents: &Contents) -> Vec<(&Path, &'static str)> {
+        let copies = contents.keys().flat_map(|&name| self.dirs.both().map(|dir| (dir, name)));
+        // Each is overwritten in place, so something of a longer one may follow.
+        let missing = Vec::from_iter(copies.filter(|&(dir, name)| {
+            !fs::read(dir.join(name)).is_ok_and(|found| found.starts_with(&contents[name]))
+        }));
+        self.last_missing.store(missing.len(), SeqCst);
+        missing
     }
 }

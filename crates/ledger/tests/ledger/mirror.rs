@@ -7,7 +7,7 @@ use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use larkspur_api::{Code, v1};
 use larkspur_ledger::{DiskError, ServiceError};
 use larkspur_proof::{fixtures::Log, *};
-use larkspur_store::fixtures::FailingReads;
+use larkspur_store::{Store, fixtures::FailingReads};
 use tokio::time::timeout;
 
 use crate::{
@@ -216,6 +216,38 @@ async fn the_gauges_are_not_0_while_damage_from_before_the_start_is_unknown() {
         stage.ledger.start().unwrap();
         stage.assert_nothing_is_lost().await;
     }
+}
+
+/// An append restores the ledger's own files at once, so the store alone must hold the gauges up.
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn the_gauges_are_not_0_while_an_emptied_store_lacks_batches() {
+    for [dir, other] in PAIRS {
+        let mut stage = Stage::new().await;
+        await_gauges(&stage).await;
+        fs::rename(stage.ledger.file(dir).join("batches"), stage.ledger.file("moved")).unwrap();
+        await_gauges(&stage).await;
+        stage.remove(other);
+        stage.ledger.start().unwrap();
+        stage.assert_nothing_is_lost().await;
+    }
+}
+
+async fn await_gauges(stage: &Stage) {
+    for gauge in ["unscrubbed", "damaged_batches", "missing_copies"] {
+        eventually(gauge, async || stage.ledger.metric(gauge).await == 0).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_small_file_that_one_directory_lacks_counts_as_a_missing_copy() {
+    let stage = Stage::new().await;
+    let [path, obstacle] =
+        ["data/last-certificate", "data/last-certificate.next"].map(|it| stage.ledger.file(it));
+    fs::create_dir(&obstacle).and_then(|()| fs::remove_file(&path)).unwrap();
+    eventually("it counts", async || stage.ledger.metric("missing_copies").await == 1).await;
+    fs::remove_dir(obstacle).unwrap();
+    await_gauges(&stage).await;
+    assert!(path.exists());
 }
 
 /// A directory under the name of the temporary file holds up the repair until the round has closed.
@@ -695,6 +727,62 @@ async fn a_directory_is_not_replaced_while_it_has_the_last_intact_copy_of_a_batc
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_directory_is_not_replaced_while_it_has_the_last_intact_copy_of_a_record() {
+    for (file, [stays, moves]) in ["rounds", "forced", "headers"].iter().zip(PAIRS.iter().cycle()) {
+        let mut stage = Stage::new().await;
+        for _ in 0..3 {
+            let inbox = stage.rounds.last().unwrap();
+            let batch = stage.log.absorb(stage.log.last.log_time_ms + 1, inbox, Vec::new());
+            stage.ledger.post(&[&batch]).await.unwrap();
+            stage.rounds.push(stage.ledger.close().await);
+        }
+        stage.ledger.stop();
+        // This byte is in the payload of the first record.
+        edit(&stage.ledger, &format!("{stays}/{file}"), |bytes| bytes[40] ^= 1);
+        let [path, unplugged] = [moves, "unplugged"].map(|name| stage.ledger.file(name));
+        fs::rename(&path, &unplugged).unwrap();
+        for _ in 0..2 {
+            let refusal = stage.ledger.start().expect_err(file).to_string();
+            assert!(refusal.contains("may have its last copy"), "{refusal}");
+        }
+        fs::remove_dir_all(&path).and_then(|()| fs::rename(&unplugged, &path)).unwrap();
+        stage.ledger.start().unwrap();
+        await_gauges(&stage).await;
+        stage.remove(moves);
+        stage.ledger.start().unwrap();
+        assert_eq!(stage.ledger.inbox(Round(1)).await, stage.rounds[0]);
+        assert_eq!(stage.ledger.inclusion(&stage.posted[0]).await, Ok(Settled(at(0, 0))));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_copy_with_a_hole_does_not_replace_the_last_intact_copy_of_a_batch() {
+    let [stays, moves] = DIRS;
+    let mut stage = Stage::new().await;
+    // Each start begins a log file, so the first has only the batches so far.
+    stage.ledger.restart();
+    let mut later = vec![stage.log.absorb(now_ms(), &stage.rounds[0], Vec::new())];
+    let lookback = stage.ledger.fixture.committee.lookback();
+    later.extend((0..lookback).map(|_| stage.log.append(stage.log.last.log_time_ms + 1, vec![])));
+    for batches in later.chunks(later.len().div_ceil(4).min(100)) {
+        stage.ledger.post(&Vec::from_iter(batches)).await.unwrap();
+        stage.ledger.restart();
+    }
+    stage.ledger.close().await;
+    stage.ledger.stop();
+    let copy = Snapshot::of(&stage.ledger);
+    stage.ledger.start().unwrap();
+    stage.post().await;
+    copy.put_back_only(&mut stage.ledger, moves);
+    fs::remove_file(stage.ledger.file(moves).join(LOG_FILE)).unwrap();
+    stage.flip(stays, 0);
+    for _ in 0..2 {
+        let refusal = stage.ledger.start().expect_err("it went on without the batch").to_string();
+        assert!(refusal.contains("batch 1 is not intact"), "{refusal}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn an_operator_can_say_for_one_start_that_the_other_directory_is_lost() {
     let [stays, lost] = DIRS;
     let mut stage = with_rot_in_an_old_batch(stays).await;
@@ -706,6 +794,31 @@ async fn an_operator_can_say_for_one_start_that_the_other_directory_is_lost() {
     stage.ledger.restart();
     assert_eq!(stage.ledger.inclusion(&stage.posted[0]).await, Err(Code::Internal));
     assert_eq!(stage.ledger.inclusion(&stage.posted[1]).await, Ok(Settled(at(0, 1))));
+}
+
+/// Its disk needs room for the old store and the new one. Without it, every start fails.
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+#[should_panic(expected = "the pruned batches still take room")]
+async fn known_issue_an_old_directory_of_a_pruning_ledger_needs_room_for_two_stores() {
+    let mut ledger = TestLedger::new();
+    let (mut log, mut old) = (ledger.fixture.log(), None);
+    // Each start begins a log file, and only whole files are pruned.
+    for second in 1..=6 {
+        ledger.restart();
+        ledger.post(&[&log.append(second * 10_000, Vec::new())]).await.unwrap();
+        ledger.close().await;
+        ledger.stop();
+        old.get_or_insert_with(|| Snapshot::of(&ledger));
+    }
+    let committee = ledger.fixture.committee.clone();
+    let store = Store::open(ledger.file("data/batches"), committee, Default::default()).unwrap();
+    store.reader.prune(Height(3), u64::MAX, u64::MAX);
+    eventually("it prunes", async || *store.reader.heights().unwrap().start() > Height(2)).await;
+    drop(store);
+    old.unwrap().put_back_only(&mut ledger, "data-mirror");
+    ledger.start().unwrap();
+    let is_kept = ledger.file("data-mirror/batches/set-aside/1/000000000002.log").exists();
+    assert!(!is_kept, "the pruned batches still take room");
 }
 
 #[test]
