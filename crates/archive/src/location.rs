@@ -1,5 +1,7 @@
 //! Turning a URL into an object store.
 
+mod guarded;
+
 use std::{collections::BTreeSet, fs, io, path::PathBuf, str::FromStr, sync::Arc, time::Duration};
 
 use object_store::{
@@ -12,8 +14,10 @@ use object_store::{
 };
 use url::Url;
 
-/// For a whole request. It lets a chunk of 64 MiB through at 5 Mbit/s.
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
+use self::guarded::Guarded;
+
+/// Above the longest that [`Guarded`] allows, which goes by a request's size.
+const REQUEST_TIMEOUT: Duration = Duration::from_hours(48);
 
 /// Where an archive is.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -124,17 +128,20 @@ impl Location {
                     Access::Read => fs::read_dir(path).map(drop),
                     Access::Await => {
                         let prefix = prefix_of(path)?;
-                        return Ok(Arc::new(PrefixStore::new(LocalFileSystem::new(), prefix)));
+                        return Ok(Guarded::directory(PrefixStore::new(
+                            LocalFileSystem::new(),
+                            prefix,
+                        )));
                     }
                     Access::Write => create_durably(path),
                 };
                 ready.map_err(|error| LocationError::Directory(path.clone(), error))?;
-                Ok(Arc::new(LocalFileSystem::new_with_prefix(path)?.with_fsync(true)))
+                Ok(Guarded::directory(LocalFileSystem::new_with_prefix(path)?.with_fsync(true)))
             }
             Self::S3 { bucket, prefix } => {
                 let store =
                     S3Settings::read(variable)?.builder().with_bucket_name(bucket).build()?;
-                Ok(Arc::new(PrefixStore::new(store, prefix.clone())))
+                Ok(Guarded::remote(PrefixStore::new(store, prefix.clone())))
             }
         }
     }

@@ -1,0 +1,11 @@
+# 1252. Four uploads timed out together, for ever
+
+**Found by** an independent tester. Four chunks of 32 MiB shared a link of 5 Mbit/s. Each alone would have taken 54 s. All were abandoned at 120 s, and began again together.
+
+**Cause.** One fixed timeout covered a whole request of any size.
+
+**Fix.** A transfer in either direction gets a second more for each 256 KiB. That extra doubles after each timeout, up to 64 times, and is reset by a fast transfer. A request with no data keeps its 120 s.
+
+**Test.** `a_slow_upload_gets_through_and_a_small_request_that_hangs_does_not_wait_longer`, in simulated time.
+
+**Cost.** A store that hangs in the middle of 64 MiB is given 376 s in place of 120, and longer if it does so again and again.
