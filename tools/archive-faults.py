@@ -45,7 +45,6 @@ class Proxy(http.server.BaseHTTPRequestHandler):
     hits: ClassVar[Counter[str]] = Counter()
     # Objects that were written during this fault, and that it has yet to hit.
     fresh: ClassVar[dict[str, int]] = {}
-    locks: ClassVar[dict[str, threading.Lock]] = {}
 
     def forward(self) -> None:
         sent = self.rfile.read(int(self.headers.get("content-length", 0)))
@@ -54,11 +53,10 @@ class Proxy(http.server.BaseHTTPRequestHandler):
             self.send_error(503)
             return
         server = http.client.HTTPConnection(os.environ["AWS_ENDPOINT_URL"].removeprefix("http://"))
-        # Otherwise a reader could see good bytes that the fault then destroys.
-        with self.locks.setdefault(self.path, threading.Lock()):
-            server.request(self.command, self.path, sent, dict(self.headers))
-            answer = server.getresponse()
-            body = self.spoil(len(sent), answer.read()) if answer.status < 300 else answer.read()
+        # A reader may see good bytes for a moment, before the fault destroys them.
+        server.request(self.command, self.path, sent, dict(self.headers))
+        answer = server.getresponse()
+        body = self.spoil(len(sent), answer.read()) if answer.status < 300 else answer.read()
         server.close()
         self.send_response_only(answer.status)
         for name, value in answer.getheaders():

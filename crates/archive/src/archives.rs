@@ -2,13 +2,13 @@
 
 use std::{sync::Arc, time::Duration};
 
-use futures::{StreamExt, TryStreamExt, stream::BoxStream};
+use futures::{StreamExt, TryStreamExt, stream, stream::BoxStream};
 use larkspur_api::{Code, Refusal};
 use larkspur_base::{Batches, fallback::Fallback};
 use larkspur_proof::{Batch, CertifiedHeader, Digest, Header, Height};
 use tokio::{sync::Semaphore, time::timeout};
 
-use crate::{Archive, Chunk, Error, Fault, Object, error::About};
+use crate::{Archive, Chunk, Error, Fault, Object, SettlingRound, error::About};
 
 /// Each may hold a batch or a round in memory. Further reads wait in turn.
 const READS_AT_ONCE: usize = 8;
@@ -81,6 +81,23 @@ impl Archives {
             require_digest(&certified.header, digest).map(|()| certified)
         };
         self.read(read).await
+    }
+
+    /// Adds to a round the digests that were too many for its object, from `headers/`. If it fails or is
+    /// dropped, the next call goes on from there. **The caller must check the result.**
+    pub async fn list_digests(&self, round: &mut SettlingRound) -> Result<(), Refusal> {
+        let listed = Height(round.before.count() + round.digests.len() as u64);
+        let heights = listed.next()..=round.header().settled_height;
+        let read = |chunk| self.read(move |it: Archive| async move { it.rows(Chunk(chunk)).await });
+        let chunks = stream::iter(Chunk::of(*heights.start()).0..=Chunk::of(*heights.end()).0);
+        let mut chunks = chunks.map(read).buffered(READS_AT_ONCE);
+        while let Some(rows) = chunks.try_next().await? {
+            let headers = rows.iter().map(|row| &row.certified.header);
+            round
+                .digests
+                .extend(headers.filter(|it| heights.contains(&it.height)).map(Header::digest));
+        }
+        Ok(())
     }
 }
 

@@ -5,6 +5,7 @@ use std::{fmt, sync::Arc};
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::stream::BoxStream;
+use larkspur_proof::{CertifiedHeader, Digest, Height, codec::Codec};
 use object_store::{
     CopyOptions, Error, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta,
     ObjectStore, ObjectStoreExt, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
@@ -12,7 +13,30 @@ use object_store::{
 };
 use parking_lot::Mutex;
 
-use crate::Object;
+use crate::{Archive, Chunk, Object, layout::Row};
+
+/// Fills `headers/` with `count` copies of `like`, each with its own height, and returns their digests.
+/// That is much faster than certifying a log.
+pub async fn write_uncertified_headers(
+    archive: &Archive,
+    like: &CertifiedHeader,
+    count: u64,
+) -> Vec<Digest> {
+    let mut digests = Vec::new();
+    for chunk in (0..count / Chunk::LEN).map(Chunk) {
+        let row = |height| {
+            let mut certified = like.clone();
+            certified.header.height = Height(height);
+            digests.push(certified.header.digest());
+            Row { certified: certified.into(), body_bytes: 0 }
+        };
+        let rows = Vec::from_iter((chunk.first().0..=chunk.last().0).map(row));
+        let object = Object::Headers(chunk);
+        let bytes = object.frame(archive.network(), vec![rows.to_bytes().into()]).concat();
+        archive.store.put(&object.path(), bytes.into()).await.expect("the store is honest");
+    }
+    digests
+}
 
 /// How a [`FaultyStore`] behaves.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -30,6 +54,8 @@ pub enum Behaviour {
     Forgets,
     /// It acknowledges each write, and stores it with one bit changed.
     Garbles,
+    /// It ignores the condition of a write, as some servers with S3's API do.
+    Overwrites,
 }
 
 /// A store in memory.
@@ -96,6 +122,7 @@ impl ObjectStore for FaultyStore {
     ) -> Result<PutResult> {
         match self.admit(true)? {
             Behaviour::Forgets => InMemory::new().put_opts(at, data, options).await,
+            Behaviour::Overwrites => self.inner.put(at, data).await,
             Behaviour::Garbles => {
                 let mut bytes = Vec::from(Bytes::from(data));
                 let middle = bytes.len() / 2;

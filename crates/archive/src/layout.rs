@@ -26,6 +26,9 @@ impl Chunk {
     /// How many heights each has.
     pub const LEN: u64 = 32;
 
+    /// The most that a writer has begun and not finished (X1).
+    pub const WRITTEN_AT_ONCE: u64 = 4;
+
     /// The chunk that has `height`. The genesis counts as part of the first.
     pub fn of(height: Height) -> Self {
         Self(height.0.saturating_sub(1) / Self::LEN)
@@ -204,7 +207,7 @@ pub struct SettlingRound {
     pub inbox: Inbox,
     /// The tree of the headers that earlier rounds settled.
     pub before: History,
-    /// The digests of the headers that this round adds, or none if there are too many.
+    /// The digests of the headers that this round adds. A shared archive lists none if there are too many.
     pub digests: Vec<Digest>,
 }
 
@@ -230,7 +233,7 @@ impl SettlingRound {
         let header = self.header();
         match header.settled_height.0.checked_sub(self.before.count()) {
             None => false,
-            Some(added) if added > Self::MAX_DIGESTS => self.digests.is_empty(),
+            Some(added) if added > Self::MAX_DIGESTS && self.digests.is_empty() => true,
             Some(added) => {
                 let mut after = self.before.clone();
                 self.digests.iter().for_each(|digest| after.push(digest));

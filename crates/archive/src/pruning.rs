@@ -14,6 +14,8 @@ use crate::{
 
 /// After a chunk has not been found, the pause doubles from the first of these to the second.
 const PAUSES: [Duration; 2] = [Duration::from_millis(250), Duration::from_secs(15)];
+/// A chunk that was missed must be found twice, this far apart.
+const SECOND_LOOK: Duration = Duration::from_secs(1);
 
 /// The batches that a node has no more use for: those that meet all of these.
 #[derive(Clone, Copy, Default)]
@@ -109,14 +111,19 @@ impl PruningGate {
         let find = |chunk: Chunk| async move {
             let is_settled = |state: &State| chunk.last() <= state.unneeded.settled;
             _ = self.state.subscribe().wait_for(is_settled).await;
-            let mut pause = PAUSES[0];
+            let (mut pause, mut has_missed) = (PAUSES[0], false);
             loop {
                 if let Some(last) = own_header(chunk.last()).await {
                     self.until_due(&last).await;
-                    if archives.have(copies, &last, reads_whole(chunk)).await {
+                    if !archives.have(copies, &last, reads_whole(chunk)).await {
+                        has_missed = true;
+                        self.update(|state| state.missed = state.missed.max(last.height));
+                    } else if std::mem::take(&mut has_missed) {
+                        // A store that has lost it once may show it for a moment, and lose it again.
+                        pause = SECOND_LOOK;
+                    } else {
                         return last;
                     }
-                    self.update(|state| state.missed = state.missed.max(last.height));
                 }
                 sleep(pause).await;
                 pause = PAUSES[1].min(pause * 2);
@@ -160,7 +167,7 @@ impl Archive {
         if reads_whole {
             self.verified_chunk(chunk).await?;
         }
-        Ok(())
+        self.check_rounds(&rows).await
     }
 }
 

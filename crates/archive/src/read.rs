@@ -60,7 +60,11 @@ impl Archive {
 
     /// The highest number from `from` on whose object it finds. It probes at doubling distances, and
     /// goes on from the furthest hit, so a gap does not end the search.
-    async fn search(&self, mut from: u64, name: fn(u64) -> Object) -> Result<Option<u64>, Error> {
+    pub(crate) async fn search(
+        &self,
+        mut from: u64,
+        name: fn(u64) -> Object,
+    ) -> Result<Option<u64>, Error> {
         let mut last = None;
         // That is enough for any honest store.
         for _ in 0..SEARCH_BITS {
@@ -164,7 +168,36 @@ impl Archive {
 
     /// A round with the digests that it commits to. **Nothing shows that the ledger closed it.**
     pub async fn unverified_round(&self, round: Round) -> Result<SettlingRound, Error> {
-        let contents = self.contents(Object::Round(round)).await?;
+        self.decode_round(round, self.contents(Object::Round(round)).await?).await
+    }
+
+    /// The same for a node's private copy, in which a round may have any length.
+    pub async fn private_round(&self, round: Round) -> Result<SettlingRound, Error> {
+        self.decode_round(round, self.contents_up_to(Object::Round(round), u64::MAX).await?).await
+    }
+
+    /// Reads and verifies the rounds that the chunk's batches absorb. Without those, no ledger can be
+    /// restored beyond the chunk.
+    pub async fn check_rounds_of(&self, chunk: Chunk) -> Result<(), Error> {
+        self.check_rounds(&self.rows(chunk).await?).await
+    }
+
+    pub(crate) async fn check_rounds(&self, rows: &[Row]) -> Result<(), Error> {
+        let mut checked = Round(0);
+        // The batch that absorbs a round is one of those at the start of its segment.
+        for header in rows.iter().map(|it| &it.certified.header).filter(|it| it.first.offset == 0) {
+            let round = header.round();
+            if std::mem::replace(&mut checked, round) != round
+                && self.round(round).await?.header().digest() != header.inbox
+            {
+                let why = format!("height {} absorbs another round of that number", header.height);
+                return Err(Fault::Foreign(why).of(Object::Round(round)));
+            }
+        }
+        Ok(())
+    }
+
+    async fn decode_round(&self, round: Round, contents: Bytes) -> Result<SettlingRound, Error> {
         let decode = move |_: &Self| {
             let stored = SettlingRound::from_bytes(contents).map_err(Fault::foreign)?;
             if stored.header().round != round {
@@ -180,8 +213,12 @@ impl Archive {
 
     /// What is inside an object's frame, if that is intact and of this network.
     pub(crate) async fn contents(&self, object: Object) -> Result<Bytes, Error> {
+        self.contents_up_to(object, object.max_bytes()).await
+    }
+
+    async fn contents_up_to(&self, object: Object, max_bytes: u64) -> Result<Bytes, Error> {
         let found = self.store.get(&object.path()).await.about(object)?;
-        if found.meta.size > object.max_bytes() {
+        if found.meta.size > max_bytes {
             return Err(Fault::damaged("it is too long").of(object));
         }
         let (bytes, network) = (found.bytes().await.about(object)?, self.network());

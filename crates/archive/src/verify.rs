@@ -32,8 +32,8 @@ pub struct Report {
 }
 
 impl Archive {
-    /// Checks the heights from `from` to `to`, or to the head, and the rounds that settle them. It
-    /// passes each fault to `found` and goes on. It fails only if the store cannot be reached.
+    /// Checks the heights from `from` to `to`, or to the archive's end, and the rounds that settle them.
+    /// It passes each fault to `found` and goes on. It fails only if the store cannot be reached.
     pub async fn verify(
         &self,
         from: Height,
@@ -47,16 +47,27 @@ impl Archive {
         let head_height = head.as_ref().map_or(Height(0), |it| it.certified.header.height);
         check.last_round = head.as_ref().map_or(Round(0), |it| it.round);
         let from = from.max(Height(1));
-        let end = if head.is_some() { head_height.max(from) } else { Height(u64::MAX) };
-        let heights = from..=to.unwrap_or(end);
+        let (whole_to, end) = match to {
+            Some(to) => (head_height, to),
+            None => check.find_end(head_height).await?,
+        };
+        let heights = from..=to.unwrap_or(end.max(from));
 
         let chunks = stream::iter(Chunk::of(from).0..=Chunk::of(*heights.end()).0).map(Chunk);
         let read = async |chunk| (chunk, archive.verified_chunk(chunk).await);
-        let mut chunks = chunks.map(read).buffered(CHUNKS_AHEAD);
+        let (mut chunks, mut next) = (chunks.map(read).buffered(CHUNKS_AHEAD), Chunk::of(from));
         while let Some((chunk, batches)) = chunks.next().await {
+            let may_be_unwritten = chunk.first() > whole_to;
+            if let Err(Error { object: Object::Headers(_), fault: Fault::Missing }) = batches
+                && may_be_unwritten
+                && to.is_none()
+                && chunk > Chunk::of(from)
+            {
+                break;
+            }
+            next = chunk.next();
             let Some(batches) = check.note(batches)? else {
-                // Beyond the head, the first fault is the end of the archive.
-                if chunk.first() > head_height {
+                if may_be_unwritten {
                     break;
                 }
                 check.chain = None;
@@ -75,6 +86,11 @@ impl Archive {
             }
         }
         while to.is_none() && check.report.last.is_some() && check.read_round().await? {}
+        // A round is written only after the chunk that absorbs it (X5).
+        let last = check.report.last.as_ref().filter(|it| it.height.next() == next.first());
+        if to.is_none() && last.is_some_and(|it| it.round() < check.last_round) {
+            check.fault(Fault::Missing.of(Object::Headers(next)));
+        }
         Ok(check.report)
     }
 
@@ -122,7 +138,7 @@ struct Check<'a, F> {
     report: Report,
     /// `None` before the first batch, and after a fault.
     chain: Option<Validator>,
-    /// The last round that the head names.
+    /// The last round that is known to have been written.
     last_round: Round,
     /// The round to read next. It is `None` before the first batch, and after the archive's last round.
     next_round: Option<Round>,
@@ -136,6 +152,16 @@ impl<'a, F: FnMut(&Error)> Check<'a, F> {
     fn new(archive: &'a Archive, found: F) -> Self {
         let (report, chain, last_round, next_round, round, unabsorbed) = Default::default();
         Self { archive, found, report, chain, last_round, next_round, round, unabsorbed }
+    }
+
+    /// Looks beyond the head, which may be old. Returns the height up to which no chunk can be on its
+    /// way any more (X1), and the last height that the archive has.
+    async fn find_end(&mut self, head: Height) -> Result<(Height, Height), Error> {
+        // Rounds first, so that a running writer has stored all the chunks that absorb them.
+        self.last_round = self.archive.last_round(self.last_round).await?;
+        let found = self.archive.search(head.0 / Chunk::LEN, |it| Object::Headers(Chunk(it)));
+        let end = found.await?.map_or(head, |it| Chunk(it).last());
+        Ok((head.max(Height(end.0.saturating_sub(Chunk::WRITTEN_AT_ONCE * Chunk::LEN))), end))
     }
 
     fn fault(&mut self, error: Error) {

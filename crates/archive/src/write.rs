@@ -302,6 +302,10 @@ impl Archive {
     /// Returns false if the name was taken.
     async fn create(&self, framed: &Framed) -> Result<bool, Error> {
         let object = framed.object;
+        // Some servers ignore the condition of a write. It only settles a race with another writer.
+        if self.has(object).await? {
+            return Ok(false);
+        }
         match self.put(framed, PutMode::Create).await {
             Ok(()) => {}
             Err(object_store::Error::AlreadyExists { .. }) => return Ok(false),

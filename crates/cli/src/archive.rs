@@ -1,4 +1,8 @@
-use std::{sync::Arc, time::Instant};
+use std::{
+    path::PathBuf,
+    sync::Arc,
+    time::{Duration, Instant, UNIX_EPOCH},
+};
 
 use anyhow::anyhow;
 use larkspur_archive::{Access, Archive, Fault, Location, LocationError, Report};
@@ -34,7 +38,7 @@ struct Verify {
     #[arg(long, value_name = "HEIGHT", default_value_t = 1)]
     #[arg(value_parser = clap::value_parser!(u64).range(1..))]
     from: u64,
-    /// The last height to check [default: the last that the archive says it has]
+    /// The last height to check [default: the last that the archive has]
     #[arg(long, value_name = "HEIGHT")]
     to: Option<u64>,
 }
@@ -47,6 +51,14 @@ pub fn open(url: &str, access: Access, committees: Committees) -> Result<Archive
         Err(error @ LocationError::NoCredentials) => Err(error)
             .advise("set them in the environment. No profile or instance role is looked up"),
         Err(error) => Err(error).advise("see docs/operate/archive.md"),
+    }
+}
+
+/// The directory that `url` names, if it names one.
+pub fn directory(url: Option<&str>) -> Option<PathBuf> {
+    match url?.parse().ok()? {
+        Location::Directory(path) => Some(path),
+        Location::S3 { .. } => None,
     }
 }
 
@@ -106,7 +118,12 @@ fn print(report: &Report, from: u64, seconds: f64, output: Output) -> Result {
         Some(height) => format!("its rounds settle them up to height {height}"),
         None => "none of its rounds settles them".to_owned(),
     };
-    let text = format!("{verdict}, with {transactions} transactions in {bytes} bytes; {settled}");
+    let mut text =
+        format!("{verdict}, with {transactions} transactions in {bytes} bytes; {settled}");
+    if let Some(last) = last {
+        let age = (UNIX_EPOCH + Duration::from_millis(last.log_time_ms)).elapsed();
+        text += &format!(". The last is {} s old", age.unwrap_or_default().as_secs());
+    }
     output.print(&value, text)
 }
 

@@ -97,12 +97,11 @@ fn write_committee(dir: &Path, committee: &Committee) -> std::path::PathBuf {
     dir.join("committee.json")
 }
 
-async fn from_submission_to_repair(place: &Place) {
-    let dir = tempfile::tempdir().unwrap();
+/// With the task that submits to it.
+async fn busy_cluster() -> (Cluster, tokio::task::JoinHandle<()>) {
     let options = Options { round: Duration::from_millis(500), ..Options::new(BINARY, 4) };
     let cluster = Cluster::start(&options).await.unwrap();
-    let (client, committee) = (cluster.client().unwrap(), &cluster.layout().committee());
-    let network = cluster.committee().network();
+    let (client, network) = (cluster.client().unwrap(), cluster.committee().network());
     let load = tokio::spawn(async move {
         for salt in 0.. {
             let now_ms = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_millis() as u64;
@@ -111,6 +110,12 @@ async fn from_submission_to_repair(place: &Place) {
             client.submit(draft.sign(&SecretKey::from_seed(&[1; 32]))).await;
         }
     });
+    (cluster, load)
+}
+
+async fn from_submission_to_repair(place: &Place) {
+    let (dir, (cluster, load)) = (tempfile::tempdir().unwrap(), busy_cluster().await);
+    let committee = &cluster.layout().committee();
     let start = |name| place.follower(committee, &dir.path().join(name)).spawn().unwrap();
 
     // Whenever a writer is killed, the archive is whole, and the next goes on, also from an empty disk.
@@ -191,6 +196,28 @@ async fn s3_outlasts_killed_writers_and_is_repaired() {
 }
 
 #[tokio::test]
+async fn a_directory_whose_volume_is_not_mounted_is_not_made_anew() {
+    let (dir, (cluster, _load)) = (tempfile::tempdir().unwrap(), busy_cluster().await);
+    let [volume, away, data] = ["volume", "away", "data"].map(|it| dir.path().join(it));
+    let committee = &cluster.layout().committee();
+    let place = Place { url: format!("{}/archive", volume.display()), variables: Vec::new() };
+    let mut follower = place.follower(committee, &data).spawn().unwrap();
+    place.until_valid_beyond(committee, 0, &mut follower).await;
+    follower.kill().await.unwrap();
+    let height = place.verify(committee, "").await.1[0]["last_height"].as_u64().unwrap();
+
+    fs::rename(&volume, &away).unwrap();
+    fs::create_dir(&volume).unwrap();
+    let mut follower = place.follower(committee, &data).stderr(Stdio::piped()).spawn().unwrap();
+    until_logged(&mut follower, "Mount its volume").await;
+    assert_eq!(fs::read_dir(&place.url).unwrap().count(), 0);
+
+    fs::remove_dir_all(&volume).unwrap();
+    fs::rename(&away, &volume).unwrap();
+    place.until_valid_beyond(committee, height, &mut follower).await;
+}
+
+#[tokio::test]
 async fn a_follower_that_nobody_gives_its_next_batch_says_so() {
     let dir = tempfile::tempdir().unwrap();
     let committee = write_committee(dir.path(), &Fixture::new(4).committee);
@@ -235,4 +262,23 @@ async fn verify_names_a_missing_directory_or_a_wrong_range_and_makes_nothing() {
     for (range, code) in [("", 3), ("--from 0", 2), ("--from 9 --to 8", 2)] {
         assert_eq!(place.verify(&committee, range).await.0, code, "{range}");
     }
+}
+
+/// Opening a named pipe blocks, as any call does to a mount whose server is down.
+#[test]
+fn a_directory_that_hangs_takes_none_of_the_nodes_blocking_threads() {
+    let dir = tempfile::tempdir().unwrap();
+    let made = std::process::Command::new("mkfifo").arg(dir.path().join("head")).status();
+    assert!(made.unwrap().success());
+    let mut runtime = tokio::runtime::Builder::new_current_thread();
+    let runtime = runtime.enable_all().max_blocking_threads(1).build().unwrap();
+    let other_work = runtime.block_on(async {
+        for access in [Access::Read, Access::Await, Access::Write] {
+            let store = Location::Directory(dir.path().into()).open(access, |_| None).unwrap();
+            assert!(futures::FutureExt::now_or_never(store.get(&Object::Head.path())).is_none());
+        }
+        timeout(Duration::from_secs(30), tokio::task::spawn_blocking(|| ())).await
+    });
+    runtime.shutdown_background();
+    other_work.expect("the node's own work gets a thread").unwrap();
 }

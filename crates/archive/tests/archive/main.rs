@@ -3,6 +3,7 @@
 mod cold;
 mod epochs;
 mod layout;
+mod pruning;
 mod reading;
 mod stage;
 mod writing;

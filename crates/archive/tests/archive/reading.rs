@@ -150,3 +150,32 @@ async fn a_round_from_an_abandoned_copy_of_the_ledger_does_not_verify() {
     stage.store.poke(round, other.store.peek(round).await).await;
     assert_eq!(stage.faults().await, [(Object::Round(Round(3)), "foreign"), (round, "foreign")]);
 }
+
+#[tokio::test]
+async fn an_old_head_hides_neither_a_later_loss_nor_a_cut() {
+    let stage = Stage::with(&Chain::of(256)).await;
+    let old = Stage::with(&Chain::of(32)).await.store.peek(Object::Head).await;
+    stage.store.poke(Object::Head, old).await;
+    let (report, faults) = stage.verify(1, None).await;
+    assert_eq!((report.batches, report.rounds, faults), (256, 12, vec![]));
+
+    for lost in [Object::Headers(Chunk(1)), Object::Batches(Chunk(7)), Object::Round(Round(5))] {
+        let good = stage.store.peek(lost).await;
+        stage.store.poke(lost, None).await;
+        assert_eq!(stage.faults().await, [(lost, "missing")]);
+        stage.store.poke(lost, good).await;
+    }
+    // The rounds show that there were more chunks.
+    for cut in (1..8).rev().map(|it| Object::Headers(Chunk(it))) {
+        stage.store.poke(cut, None).await;
+        assert_eq!(stage.faults().await, [(cut, "missing")]);
+    }
+}
+
+#[tokio::test]
+async fn a_gap_among_the_chunks_that_are_being_written_is_no_fault() {
+    let stage = Stage::with(&Chain::of(32)).await;
+    stage.archive.write_chunk(&Chain::of(160).chunk(4)).await.unwrap();
+    let (report, faults) = stage.verify(1, None).await;
+    assert_eq!((report.batches, faults), (32, vec![]));
+}

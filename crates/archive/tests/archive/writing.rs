@@ -170,3 +170,14 @@ fn only_a_whole_chunk_of_one_chain_is_encoded() {
         assert!(EncodedChunk::new(Chunk(0), batches).is_err());
     }
 }
+
+#[tokio::test]
+async fn a_store_that_ignores_conditional_writes_has_no_rival_replaced() {
+    let common = Chain::of(44);
+    let (theirs, ours) = (common.fork().grown_to(96), common.grown_to(96));
+    let stage = Stage::with(&theirs).await;
+    let before = stage.contents().await;
+    stage.store.behave(Behaviour::Overwrites);
+    assert_eq!(ours.write(&stage.archive).await.unwrap_err().fault.kind(), "rival");
+    assert_eq!(stage.contents().await, before);
+}

@@ -72,12 +72,13 @@ async fn members_prune_only_what_the_archive_has_and_catch_up_from_it_without_th
     std::os::unix::fs::symlink("view", dir.join("archive")).unwrap();
     fs::write(&object, &good[1..]).unwrap();
     refuses(1, "is damaged: its length").await;
-    // Only the member whose turn it is reads the bytes.
+    // Only the f+1 members whose turn it is read the bytes.
     fs::write(&object, vec![0; good.len()]).unwrap();
-    until_pruned(&stage, [1, 2], first).await;
+    until_pruned(&stage, [2], first).await;
     refuses(0, "is damaged: its checksum").await;
+    refuses(1, "is damaged: its checksum").await;
     fs::write(&object, good).unwrap();
-    until_pruned(&stage, [0], first).await;
+    until_pruned(&stage, [0, 1], first).await;
 
     let reached = stage.till.confirm(1).await[0].header().height;
     stage.hit(Action::Restart, away).await;

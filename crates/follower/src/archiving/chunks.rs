@@ -5,13 +5,14 @@ use std::{convert::Infallible, future::pending, pin::pin, sync::Arc};
 use bytes::Bytes;
 use futures::{Stream, StreamExt, stream};
 use larkspur_archive::{Chunk, EncodedChunk, Fault, Object};
-use larkspur_proof::{CertifiedHeader, Header, Height, codec::Codec};
+use larkspur_proof::{CertifiedHeader, Header, Height, Round, codec::Codec};
+use tokio::time::sleep;
 
 use super::{Archiver, Backfill, Failure, Item, supply};
 use crate::shared::Shared;
 
 /// How many chunks each of the three tasks has in hand.
-const CHUNKS_AT_ONCE: usize = 4;
+const CHUNKS_AT_ONCE: usize = Chunk::WRITTEN_AT_ONCE as usize;
 
 impl Archiver {
     /// Returns the first chunk that is beyond the archive's end and wholly in the follower's log. Those
@@ -25,9 +26,16 @@ impl Archiver {
             Some(end) => self.until_done(|| self.compare_end(end)).await,
             None => None,
         };
+        let after_head = in_head.map_or(Chunk(0), Chunk::next);
+        // A kill may have left gaps among the last few, and only there does `verify` allow one.
+        let last_few =
+            end.map_or(0..0, |it| (it.0 + 1).saturating_sub(Chunk::WRITTEN_AT_ONCE)..it.0);
         let first_own = Chunk((self.oldest_own().0 - 1).div_ceil(Chunk::LEN));
+        for chunk in last_few.map(Chunk).filter(|&it| it >= after_head.max(first_own)) {
+            self.until_done(|| self.fill(chunk)).await;
+        }
         let first_new = end.map_or(Chunk(0), Chunk::next).max(first_own);
-        let remaining = in_head.map_or(Chunk(0), Chunk::next)..first_new;
+        let remaining = after_head..first_new;
         self.archiving.progress.send_modify(|progress| {
             progress.newest = compared.or(reached.clone());
             progress.backfill = (!remaining.is_empty()).then_some(Backfill { remaining, reached });
@@ -106,11 +114,11 @@ impl Archiver {
             let (last, expiry_ms) = self.until_done(|| self.own_header(chunk.last())).await;
             self.shared.pruning.until_expired(expiry_ms).await;
             self.shared.pruning.until_due(&last).await;
-            let read_back = || async {
-                let _shared = self.repairing.read().await;
-                self.confirm(chunk).await
-            };
-            self.until_done(read_back).await;
+            self.progress_when(|it| it.round >= last.round()).await;
+            // A store that has lost an object once may show it for a moment, and lose it again.
+            while self.until_done(|| self.read_back(chunk)).await > 0 {
+                sleep(self.shared.config.poll_interval).await;
+            }
             last
         };
         let chunks = chunks_from(Chunk::of(self.oldest_own()));
@@ -119,6 +127,24 @@ impl Archiver {
             let last = confirmed.next().await.expect("the chunks never end");
             self.shared.pruning.confirm(&last);
         }
+    }
+
+    /// Reads back the chunk and the rounds that it absorbs (X4). Returns how many objects were repaired
+    /// meanwhile.
+    async fn read_back(&self, chunk: Chunk) -> Result<u64, Failure> {
+        let _shared = self.repairing.read().await;
+        let (repairs, mut repaired) = (self.archive().repairs(), Round(0));
+        self.confirm(chunk).await?;
+        while let Err(error) = self.archive().check_rounds_of(chunk).await {
+            match error.object {
+                Object::Round(round) if error.fault.is_repairable() && round > repaired => {
+                    self.repair_round(round).await?;
+                    repaired = round;
+                }
+                _ => return Err(error.into()),
+            }
+        }
+        Ok(self.archive().repairs() - repairs)
     }
 
     /// Returns the chunk's last header.

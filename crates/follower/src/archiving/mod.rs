@@ -13,8 +13,12 @@ mod chunks;
 mod rounds;
 mod scrub;
 pub mod supply;
+mod volume;
 
-use std::{collections::BTreeSet, convert::Infallible, ops::Range, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeSet, convert::Infallible, ops::Range, path::PathBuf, sync::Arc,
+    time::Duration,
+};
 
 use larkspur_api::uptime::Uptime;
 use larkspur_archive::{Archive, Chunk, Fault, Head};
@@ -80,8 +84,10 @@ impl Progress {
 enum Failure {
     #[error("{0}")]
     Archive(#[from] larkspur_archive::Error),
-    #[error("cannot use the follower's own directory: {0}")]
+    #[error("a disk fails: {0}")]
     Log(#[from] Error),
+    #[error("{0} is gone. Mount its volume, or create that file to write the archive anew")]
+    Unmounted(PathBuf),
     #[error("{0}")]
     Unsupplied(#[from] Unsupplied),
     #[error("the ledger does not supply round {0}")]
@@ -99,7 +105,7 @@ impl Failure {
             Self::Archive(error) => matches!(error.fault, Fault::Cold),
             Self::Unsupplied(unsupplied) => unsupplied.is_lasting,
             Self::NoHistory(_) => true,
-            Self::Log(_) | Self::NoRound(_) | Self::Invalid(_) => false,
+            Self::Log(_) | Self::Unmounted(_) | Self::NoRound(_) | Self::Invalid(_) => false,
         }
     }
 }
@@ -211,7 +217,11 @@ impl Archiver {
         let mut pause = self.shared.config.poll_interval;
         loop {
             self.shared.alarms.until_decided().await;
-            let failure = match attempt().await {
+            let guarded = async {
+                self.shared.off_thread(|shared| Ok(volume::check(&shared.config))).await??;
+                attempt().await
+            };
+            let failure = match guarded.await {
                 Ok(done) => return done,
                 Err(failure) => failure,
             };

@@ -85,7 +85,7 @@ impl Settled {
                 return Ok(Round(0));
             };
             self.check(&inbox, &history, progress.segment).await?;
-            let round = listing_the_last(SettlingRound { inbox, before, digests });
+            let round = SettlingRound { inbox, before, digests };
             self.rounds.keep(&round).await?;
             self.show(&round.inbox).await;
             self.rounds.prune(self.shared.until_repaired(Shared::oldest_segment).await?).await;
@@ -147,13 +147,6 @@ impl Settled {
             before.map_or(0, |it| header.closed_ms.saturating_sub(it.header().closed_ms));
         self.newest.send_replace(Some(Newest { round: round.clone(), settled_ahead, round_ms }));
     }
-}
-
-/// A round's object has room for only so many digests. The headers before those get no proof here.
-fn listing_the_last(mut round: SettlingRound) -> SettlingRound {
-    let surplus = round.digests.len().saturating_sub(SettlingRound::MAX_DIGESTS as usize);
-    round.digests.drain(..surplus).for_each(|digest| round.before.push(&digest));
-    round
 }
 
 impl Shared {

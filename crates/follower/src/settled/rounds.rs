@@ -3,7 +3,7 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
-use larkspur_api::Refusal;
+use larkspur_api::{Code, Refusal};
 use larkspur_archive::{Archive, Archives, SettlingRound};
 use larkspur_proof::{Height, Round, RoundHeader, merkle::Suffix};
 use parking_lot::Mutex;
@@ -29,17 +29,20 @@ pub struct Rounds {
     archives: Archives,
     rounds: Cache<Arc<Proving>, CACHED_ROUNDS>,
     headers: Cache<RoundHeader, CACHED_HEADERS>,
+    /// A round whose digests are being read from an archive. That may take longer than a client waits.
+    listing: tokio::sync::Mutex<Option<SettlingRound>>,
 }
 
 impl Rounds {
     pub fn new(own: Archive, archives: Archives) -> Self {
         let (rounds, headers) = (Cache(Mutex::default()), Cache(Mutex::default()));
-        Self { writer: own.clone(), own: Archives::from_iter([own]), archives, rounds, headers }
+        let (writer, own) = (own.clone(), Archives::from_iter([own]));
+        Self { writer, own, archives, rounds, headers, listing: Default::default() }
     }
 
     /// A round that this follower has checked, unless its copy is pruned or damaged.
     pub async fn kept(&self, number: Round) -> Option<SettlingRound> {
-        self.writer.unverified_round(number).await.ok()
+        self.writer.private_round(number).await.ok()
     }
 
     /// It replaces any round of that number, which the ledger has then disowned (G22c).
@@ -117,14 +120,47 @@ impl Rounds {
             Some(whole) if whole.inbox == own.round.inbox && whole.digest_at(height).is_some() => {
                 self.cache(whole).await
             }
+            Some(long) if long.inbox == own.round.inbox && long.before.count() < height.0 => {
+                self.list_digests(long, height).await
+            }
             _ => Ok(own),
+        }
+    }
+
+    /// For a round of an archive that settles `height`, and too many other headers to list them.
+    async fn list_digests(
+        &self,
+        long: SettlingRound,
+        height: Height,
+    ) -> Result<Arc<Proving>, Refusal> {
+        let mut listing = self.listing.lock().await;
+        loop {
+            let cached = self.rounds.get(long.header().round);
+            if let Some(listed) = cached.filter(|it| it.round.digest_at(height).is_some()) {
+                return Ok(listed);
+            }
+            // Another round that was begun is finished first, or two clients could undo each other's work.
+            let begun = listing.get_or_insert_with(|| long.clone());
+            let is_ours = begun.inbox == long.inbox;
+            match self.archives.list_digests(begun).await {
+                Err(refusal) if is_ours => return Err(refusal),
+                _ => {}
+            }
+            let round = listing.take().expect("it was begun");
+            let check = || Some(round).filter(|it| it.is_consistent());
+            match tokio::task::spawn_blocking(check).await.map_err(Error::from)? {
+                Some(round) if is_ours => return self.cache(round).await,
+                None if is_ours => return Err(Code::Internal.into()),
+                Some(other) => drop(self.cache(other).await?),
+                None => {}
+            }
         }
     }
 
     /// Whoever gets an archive's round from here verifies it, as it does any other.
     async fn read(&self, number: Round) -> Result<SettlingRound, Refusal> {
         let read = |archive: Archive| async move { archive.unverified_round(number).await };
-        match self.own.read(read).await {
+        match self.own.read(|own| async move { own.private_round(number).await }).await {
             Ok(round) => Ok(round),
             Err(refusal) => unless_pruned(self.archives.read(read).await)?.ok_or(refusal),
         }
@@ -152,5 +188,37 @@ impl<T: Clone, const N: usize> Cache<T, N> {
 
     fn remove(&self, number: Round) {
         self.0.lock().retain(|it| it.0 != number);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use larkspur_archive::fixtures::{FaultyStore, write_uncertified_headers};
+    use larkspur_proof::{Digest, fixtures::Fixture, merkle::History};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_round_with_too_many_headers_for_its_object_still_gives_the_path_of_each() {
+        let fixture = Fixture::new(4);
+        let empty = || Archive::new(FaultyStore::new(), fixture.committee.clone());
+        let (archive, mut log) = (empty(), fixture.log());
+        let (like, count) = (log.append(1, Vec::new()).certified, SettlingRound::MAX_DIGESTS + 32);
+        let digests = write_uncertified_headers(&archive, &like, count).await;
+        (log.last.height, log.history) = (Height(count), History::default());
+        digests.iter().for_each(|digest| log.history.push(digest));
+        let inbox = log.round(Round(1), 2, Digest::ZERO, Vec::new());
+        archive.write_round(inbox.clone(), History::default()).await.unwrap();
+        let whole = SettlingRound { inbox, before: History::default(), digests };
+        let path = Suffix::new(&whole.before, &whole.digests).path(0);
+
+        let kept = Rounds::new(empty(), Archives::from_iter([]));
+        kept.keep(&whole).await.unwrap();
+        let pruned = Rounds::new(empty(), Archives::from_iter([archive]));
+        for rounds in [pruned, kept] {
+            let proving = rounds.settling(Height(1), Round(1)).await.unwrap();
+            assert_eq!(proving.round.digest_at(Height(1)), Some(whole.digests[0]));
+            assert_eq!(proving.tree.path(0), path);
+        }
     }
 }

@@ -65,7 +65,7 @@ pub async fn until_metric(stage: &Stage, name: &str, least: u64) {
     eventually(name, async || (stage.metric(name).await >= least).then_some(())).await;
 }
 
-async fn until_more_failures(stage: &Stage) {
+pub async fn until_more_failures(stage: &Stage) {
     let name = "archive_failures_total";
     until_metric(stage, name, stage.metric(name).await + 4).await;
 }

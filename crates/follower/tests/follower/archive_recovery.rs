@@ -2,14 +2,18 @@
 
 use std::{fs, sync::Arc, time::Duration};
 
-use larkspur_archive::{Archive, Chunk, Object, fixtures::FaultyStore};
+use futures::StreamExt;
+use larkspur_archive::{
+    Archive, Chunk, Object,
+    fixtures::{Behaviour, FaultyStore},
+};
 use larkspur_follower::Role;
 use larkspur_proof::{Height, Round};
 
 use crate::{
     archive::{
-        archive, archiving, fill, grow, grow_large, settle_and_absorb, until_metric, until_pruned,
-        until_whole,
+        archive, archiving, fill, grow, grow_large, settle_and_absorb, until_metric,
+        until_more_failures, until_pruned, until_whole,
     },
     member::Script,
     stage::{Chain, Stage, eventually},
@@ -176,4 +180,31 @@ async fn lost_chunks_are_repaired_from_another_archive() {
     stage.config.read_archive = Some(copy);
     stage.start();
     until_all_repaired(&stage).await;
+}
+
+#[tokio::test]
+async fn a_chunk_is_not_pruned_until_the_rounds_that_it_absorbs_have_been_read_back() {
+    let (mut stage, mut chain, store) = archiving().await;
+    let inbox = stage.ledger.rounds(Round(1)).next().await.unwrap();
+    chain.batches.push(chain.log.absorb(1_000, &inbox, Vec::new()));
+    add_chunk(&mut chain);
+    // It keeps everything until the round has rotted.
+    stage.config.retention = None;
+    stage.start();
+    settle_and_absorb(&stage, &mut chain).await;
+    let whole = add_chunk(&mut chain);
+    stage.serve(0..4, &chain);
+    until_whole(&stage, whole).await;
+    stage.stop();
+    store.poke(Object::Round(Round(1)), Some("rotten".into())).await;
+    store.behave(Behaviour::ReadOnly);
+    stage.config.retention = Some(Duration::ZERO);
+    stage.start();
+    stage.until_status("checked_round", chain.log.last.round().0.into()).await;
+    until_more_failures(&stage).await;
+    assert_eq!(stage.metric("archive_confirmed_height").await, 0);
+
+    store.behave(Behaviour::Honest);
+    until_metric(&stage, "archive_confirmed_height", 32).await;
+    assert_eq!(archive(&stage).round(Round(1)).await.unwrap().inbox, inbox);
 }

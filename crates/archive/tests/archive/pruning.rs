@@ -1,0 +1,48 @@
+//! What an archive must show before a member or the ledger prunes by it.
+
+use larkspur_archive::{Archives, Chunk, Object, PruningGate, Unneeded};
+use larkspur_proof::{Height, Round};
+use tokio::sync::watch;
+
+use crate::stage::{Chain, Stage};
+
+/// Runs a gate for the second chunk, which absorbs rounds 2 and 3. At each look, the archive has `object`
+/// intact or rotten, as `is_intact` says. Returns after how many looks it confirmed the chunk, if it did.
+async fn looks_until_confirmed(object: Object, is_intact: &[bool]) -> Option<usize> {
+    let chain = Chain::of(64);
+    let (stage, last) = (Stage::with(&chain).await, chain.batches[63].header());
+    let good = stage.store.peek(object).await;
+    let (confirmed, looks) = (watch::Sender::new(false), watch::Sender::new(0));
+    let (mut is_confirmed, mut looked) = (confirmed.subscribe(), looks.subscribe());
+    let gate = PruningGate::new(true, move |it| _ = confirmed.send(it.before_log_time_ms > 0));
+    let (before_log_time_ms, before_expiry_ms) = (u64::MAX, u64::MAX);
+    gate.release(Unneeded { settled: last.height, before_log_time_ms, before_expiry_ms });
+    // The gate asks for the node's own header before each look.
+    let own_header = async |_| {
+        let look = *looks.borrow();
+        looks.send_replace(look + 1);
+        let bytes = if is_intact.get(look) == Some(&true) { good.clone() } else { Some("".into()) };
+        stage.store.poke(object, bytes).await;
+        Some(last.clone())
+    };
+    let archives = Archives::from_iter([stage.archive.clone()]);
+    tokio::select! {
+        never = gate.run((&archives, 1), Height(33), own_header, |_| false) => match never {},
+        _ = is_confirmed.wait_for(|&it| it) => Some(*looks.borrow()),
+        _ = looked.wait_for(|&it| it > is_intact.len()) => None,
+    }
+}
+
+#[tokio::test]
+async fn a_chunk_counts_as_archived_only_with_the_rounds_that_it_absorbs() {
+    for round in [2, 3].map(Round).map(Object::Round) {
+        assert_eq!(looks_until_confirmed(round, &[true]).await, Some(1));
+        assert_eq!(looks_until_confirmed(round, &[false, false]).await, None);
+    }
+}
+
+#[tokio::test]
+async fn a_chunk_that_was_missed_counts_only_after_two_good_looks_in_a_row() {
+    let flaps = [false, true, false, true, true];
+    assert_eq!(looks_until_confirmed(Object::Batches(Chunk(1)), &flaps).await, Some(5));
+}
