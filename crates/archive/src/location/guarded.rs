@@ -1,13 +1,6 @@
 //! Keeps a store that hangs, or is slow, from holding up the node that uses it.
 
-use std::{
-    fmt,
-    sync::{
-        Arc,
-        atomic::{AtomicU32, Ordering::Relaxed},
-    },
-    time::Duration,
-};
+use std::{collections::BTreeMap, fmt, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use futures::{StreamExt, stream, stream::BoxStream};
@@ -16,17 +9,20 @@ use object_store::{
     ObjectMeta, ObjectStore, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
     path::Path,
 };
+use parking_lot::Mutex;
 use tokio::{
     sync::{Semaphore, oneshot},
-    time::{Instant, timeout},
+    time::timeout,
 };
 
 /// For a request with no data.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
 /// A transfer gets a second more for each this many bytes. Four at once then need 8 Mbit/s.
 const BYTES_PER_SECOND: u64 = 256 << 10;
-/// That extra time doubles after each timeout, this often at most, so a slower link only costs time.
-const MAX_DOUBLINGS: u32 = 6;
+/// After a timeout, that object gets four times as long, up to this. So a slower link only costs time.
+const MAX_FACTOR: u32 = 16;
+/// Beyond this many, the objects that have timed out are forgotten.
+const MAX_SLOW_OBJECTS: usize = 1_024;
 /// The most threads that one directory blocks. Further requests wait for one.
 const THREADS: usize = 16;
 
@@ -36,35 +32,44 @@ pub struct Guarded {
     inner: Arc<dyn ObjectStore>,
     /// Present if the requests of `inner` block.
     threads: Option<Arc<Semaphore>>,
-    doublings: Arc<AtomicU32>,
+    /// The objects whose last transfer timed out, each with how many times as long the next may take.
+    slow: Arc<Mutex<BTreeMap<Path, u32>>>,
 }
 
 impl Guarded {
     /// `inner` must have no timeout of its own for a whole request.
     pub fn remote(inner: impl ObjectStore) -> Arc<dyn ObjectStore> {
-        Arc::new(Self { inner: Arc::new(inner), threads: None, doublings: Arc::default() })
+        Arc::new(Self { inner: Arc::new(inner), threads: None, slow: Arc::default() })
     }
 
     /// A call to a network file system may block for as long as its server is down.
     pub fn directory(inner: impl ObjectStore) -> Arc<dyn ObjectStore> {
         let threads = Some(Semaphore::new(THREADS).into());
-        Arc::new(Self { inner: Arc::new(inner), threads, doublings: Arc::default() })
+        Arc::new(Self { inner: Arc::new(inner), threads, slow: Arc::default() })
     }
 
-    /// Fails a request that moves `bytes`, if that takes too long.
-    async fn timed<T>(&self, bytes: u64, request: impl Future<Output = Result<T>>) -> Result<T> {
-        let (extra, doublings) =
-            (Duration::from_secs(bytes / BYTES_PER_SECOND), self.doublings.load(Relaxed));
-        let (allowed, began) = (REQUEST_TIMEOUT + extra * (1 << doublings), Instant::now());
+    /// Fails a request that moves `bytes` of the object `at`, if that takes too long.
+    async fn transfer<T>(
+        &self,
+        at: &Path,
+        bytes: u64,
+        request: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let factor = self.slow.lock().get(at).copied().unwrap_or(1);
+        let allowed = (REQUEST_TIMEOUT + Duration::from_secs(bytes / BYTES_PER_SECOND)) * factor;
         let outcome = timeout(allowed, request).await;
+        let mut slow = self.slow.lock();
         match outcome {
-            Ok(Ok(_)) if began.elapsed() < extra => self.doublings.store(0, Relaxed),
-            Err(_) if !extra.is_zero() => {
-                self.doublings.fetch_max(MAX_DOUBLINGS.min(doublings + 1), Relaxed);
+            Ok(Ok(_)) => _ = slow.remove(at),
+            Ok(Err(_)) => {}
+            Err(_) => {
+                if slow.len() >= MAX_SLOW_OBJECTS {
+                    slow.clear();
+                }
+                slow.insert(at.clone(), MAX_FACTOR.min(factor * 4));
             }
-            _ => {}
         }
-        outcome.map_err(|_| failure(format!("timed out after {} s", allowed.as_secs())))?
+        outcome.map_err(|_| timed_out(allowed))?
     }
 
     /// Outside a runtime, the library's file system blocks the thread that polls it.
@@ -82,6 +87,10 @@ impl Guarded {
         std::thread::Builder::new().name("archive".into()).spawn(work).map_err(failure)?;
         answer.await.map_err(failure)?
     }
+}
+
+fn timed_out(allowed: Duration) -> Error {
+    failure(format!("timed out after {} s", allowed.as_secs()))
 }
 
 fn failure(source: impl Into<Box<dyn std::error::Error + Send + Sync>>) -> Error {
@@ -102,20 +111,22 @@ impl ObjectStore for Guarded {
         data: PutPayload,
         options: PutOptions,
     ) -> Result<PutResult> {
-        let (inner, at, bytes) = (self.inner.clone(), at.clone(), data.content_length() as u64);
-        let put = self.run(async move { inner.put_opts(&at, data, options).await });
+        let (inner, path, bytes) = (self.inner.clone(), at.clone(), data.content_length() as u64);
+        let put = self.run(async move { inner.put_opts(&path, data, options).await });
         // A write to a file cannot be cancelled, so to repeat it would only hold more memory.
-        if self.threads.is_some() { put.await } else { self.timed(bytes, put).await }
+        if self.threads.is_some() { put.await } else { self.transfer(at, bytes, put).await }
     }
 
     async fn get_opts(&self, at: &Path, options: GetOptions) -> Result<GetResult> {
-        let (inner, at, this) = (self.inner.clone(), at.clone(), self.clone());
+        let (inner, path) = (self.inner.clone(), at.clone());
+        let get = self.run(async move { inner.get_opts(&path, options).await });
         let found =
-            self.timed(0, self.run(async move { inner.get_opts(&at, options).await })).await?;
+            timeout(REQUEST_TIMEOUT, get).await.map_err(|_| timed_out(REQUEST_TIMEOUT))??;
         let (meta, range) = (found.meta.clone(), found.range.clone());
         let (attributes, extensions) = (found.attributes.clone(), found.extensions.clone());
-        let bytes = range.end - range.start;
-        let body = stream::once(async move { this.timed(bytes, this.run(found.bytes())).await });
+        let (this, at, bytes) = (self.clone(), at.clone(), range.end - range.start);
+        let body =
+            stream::once(async move { this.transfer(&at, bytes, this.run(found.bytes())).await });
         let payload = GetResultPayload::Stream(body.boxed());
         Ok(GetResult { payload, meta, range, attributes, extensions })
     }
@@ -157,13 +168,14 @@ mod tests {
         memory::InMemory,
         throttle::{ThrottleConfig, ThrottledStore},
     };
+    use tokio::time::Instant;
 
     use super::*;
 
     /// In simulated time. Four chunks of 32 MiB take 215 s at 5 Mbit/s.
     #[tokio::test(start_paused = true)]
     async fn a_slow_upload_gets_through_and_a_small_request_that_hangs_does_not_wait_longer() {
-        for (seconds, timeouts) in [(215, 0), (1_075, 3)] {
+        for (seconds, timeouts) in [(215, 0), (1_075, 2)] {
             let (wait_put_per_call, wait_get_per_call) =
                 (Duration::from_secs(seconds), Duration::from_hours(1));
             let config =

@@ -147,8 +147,7 @@ impl SlowLink {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the uploads time out together, again and again")]
-async fn known_issue_four_uploads_on_a_slow_link_time_out_together_for_ever() {
+async fn four_uploads_on_a_slow_link_get_through() {
     let (mut stage, mut chain) = Stage::new().await;
     (0..BURST[3].last().0).for_each(|_| _ = chain.add(0..0));
     (stage.config.role, stage.config.begin) = (Role::Follower, Begin::First);
