@@ -109,8 +109,17 @@ pub struct Monitor {
     pub pause: Duration,
     /// Is sent each change in the finding.
     pub finding: watch::Sender<Finding>,
-    /// Is sent the last posted header, unverified, with every answer of the ledger (R5).
-    pub posted: watch::Sender<Option<CertifiedHeader>>,
+    /// Is sent the last posted header with every answer of the ledger (R5).
+    pub posted: watch::Sender<LastPosted>,
+}
+
+/// How far the ledger says that the log is posted.
+#[derive(Clone, Debug, Default)]
+pub struct LastPosted {
+    /// It is not verified. `None` if nothing is posted.
+    pub header: Option<CertifiedHeader>,
+    /// False while the ledger may lack some of what was posted before the monitor started (R19).
+    pub is_current: bool,
 }
 
 /// Between a member's calls. It bounds the syncs that anyone can cause by forcing transactions.

@@ -7,7 +7,7 @@ use std::{
 use anyhow::Context;
 use larkspur_base::Backend;
 use larkspur_ledger::StandInBackend;
-use larkspur_member::{Config, RunError};
+use larkspur_member::{Config, Informed, RunError};
 use tokio::{
     signal::unix::{SignalKind, signal},
     sync::watch,
@@ -22,8 +22,12 @@ use crate::{
     setup::permit,
 };
 
+/// A member that is informed (R19) sets this to its process id when it becomes its next binary.
+const INFORMED_PROCESS: &str = "LARKSPUR_INFORMED_PROCESS";
+
 /// Run one member of the committee. On SIGTERM or Ctrl-C it hands over leadership, then stops.
-/// On SIGHUP it reloads its addresses for peers, its TLS certificate and its issuers of tokens
+/// On SIGHUP it reloads its addresses for peers, its TLS certificate and its issuers of tokens.
+/// On SIGUSR1 it stops waiting for the ledger after a restart of the whole committee
 #[derive(clap::Args)]
 pub struct Args {
     /// The member's configuration file
@@ -33,6 +37,7 @@ pub struct Args {
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(args: Args) -> Result {
+    let informed = informed()?;
     let mut config = Config::load(&args.config).advise("see docs/operate/configuration.md")?;
     permit::require_spent(&config.key)?;
     let backend = backend(&config)?;
@@ -51,18 +56,38 @@ pub async fn run(args: Args) -> Result {
         stop_signal.await;
         stopper.cancel();
     });
-    let ended =
-        tokio::task::spawn_blocking(move || larkspur_member::run(&settings, &*backend, &stop))
-            .await?;
+    let own = informed.clone();
+    let ended = tokio::task::spawn_blocking(move || {
+        larkspur_member::run(&settings, &*backend, &own, &stop)
+    })
+    .await?;
     let advice = match &ended {
         Err(RunError::Superseded(_)) if stopped.is_cancelled() => return Ok(()),
-        Err(RunError::Superseded(binary)) => return take_over(binary),
+        Err(RunError::Superseded(binary)) => return take_over(binary, &informed),
         Err(RunError::Upgrade(_)) => "see \"Upgrade\" in docs/operate/changes.md",
         Err(RunError::Halt(_)) => "keep the data as it is, and see docs/operate/evidence.md",
         Err(RunError::Disk(_)) => "make room or repair the disk, then start the member again",
         _ => "nothing has been changed on disk: correct this, then start the member again",
     };
     ended.advise(advice)
+}
+
+/// A signal reaches only the running process, so unlike a setting it cannot be left in force.
+fn informed() -> Result<Informed> {
+    let (informed, mut signals) = (Informed::default(), signal(SignalKind::user_defined1())?);
+    if std::env::var(INFORMED_PROCESS) == Ok(std::process::id().to_string()) {
+        informed.set();
+    }
+    let by_operator = informed.clone();
+    tokio::spawn(async move {
+        if signals.recv().await.is_some() && !by_operator.is_set() {
+            tracing::warn!(
+                "going on without the ledger, on the operator's word that no disk is old"
+            );
+            by_operator.set();
+        }
+    });
+    Ok(informed)
 }
 
 fn backend(config: &Config) -> Result<Box<dyn Backend + Send>> {
@@ -77,8 +102,11 @@ fn backend(config: &Config) -> Result<Box<dyn Backend + Send>> {
 }
 
 /// Replaces this process with the staged binary, which keeps its number and its arguments (N13).
-fn take_over(binary: &Path) -> Result {
-    let error = Command::new(std::path::absolute(binary)?).args(std::env::args_os().skip(1)).exec();
+fn take_over(binary: &Path, informed: &Informed) -> Result {
+    let error = Command::new(std::path::absolute(binary)?)
+        .args(std::env::args_os().skip(1))
+        .envs(informed.is_set().then(|| (INFORMED_PROCESS, std::process::id().to_string())))
+        .exec();
     Err(anyhow::Error::new(error).context(format!("cannot run {}", binary.display())))
         .advise("start the member with the new binary yourself")
 }

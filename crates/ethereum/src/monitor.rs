@@ -1,8 +1,12 @@
 //! Compares the contract with a member's log (U3), and shows the member the last posted header (R5).
 
-use std::{convert::Infallible, mem::discriminant, time::Duration};
+use std::{
+    convert::Infallible,
+    mem::discriminant,
+    time::{Duration, SystemTime},
+};
 
-use larkspur_base::{Finding, Monitor};
+use larkspur_base::{Finding, LastPosted, Monitor};
 use larkspur_proof::{CertifiedHeader, FinalRound, Header, Round, RoundHeader, codec::Codec};
 use larkspur_store::Reader;
 use tokio::{
@@ -26,6 +30,7 @@ pub async fn run(
     kept: watch::Sender<Option<FinalRound>>,
 ) -> Infallible {
     let (mut comparing, mut reading) = (Trouble::default(), Trouble::default());
+    let started = Instant::now();
     loop {
         let (before, compared) = (*monitor.finding.borrow(), compare(&node, &monitor.log));
         let compared = compared.await;
@@ -37,9 +42,9 @@ pub async fn run(
         if let Some(newest) = comparing.note("follow the contract", compared) {
             let newest = newest.map(RoundHeader::unsigned);
             kept.send_if_modified(|kept| std::mem::replace(kept, newest.clone()) != newest);
-            let known = monitor.posted.borrow().clone();
+            let known = monitor.posted.borrow().header.clone();
             if let Some(posted) =
-                reading.note("read the last post", last_posted(&node, known).await)
+                reading.note("read the last post", last_posted(&node, known, started).await)
             {
                 monitor.posted.send_replace(posted);
             }
@@ -76,18 +81,27 @@ async fn newest_header(log: Reader) -> Option<Header> {
     spawn_blocking(move || log.header(*log.heights()?.end()).ok()?).await.ok()?
 }
 
-/// It proves itself, so it may come from a block that is not final.
+/// It proves itself, so it may come from a block that is not final. Only a block that was made after the
+/// monitor `started` shows that the node has every earlier post, and is not itself on an old disk.
 async fn last_posted(
     node: &Ethereum,
     known: Option<CertifiedHeader>,
-) -> Result<Option<CertifiedHeader>, Error> {
-    let tip = node.call(node.latest().await?, Settlement::postedCall).await?;
+    started: Instant,
+) -> Result<LastPosted, Error> {
+    let latest = node.latest().await?;
+    // Counted back, so that it follows a clock that is corrected meanwhile.
+    let started =
+        SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().saturating_sub(started.elapsed());
+    let is_current = latest.unix_seconds > started.as_secs();
+    let tip = node.call(latest, Settlement::postedCall).await?;
     if tip.height == 0 || known.as_ref().is_some_and(|it| it.header.digest().0 == tip.digest.0) {
-        return Ok(known);
+        return Ok(LastPosted { header: known, is_current });
     }
     let blocks = (tip.postedInBlock, tip.postedInBlock);
     let event = node.events::<Settlement::Posted>(tip.height, blocks).await?.pop();
-    Codec::from_bytes(event.ok_or_else(lost_event)?.certified.0).map(Some).map_err(false_answer)
+    let header =
+        Codec::from_bytes(event.ok_or_else(lost_event)?.certified.0).map_err(false_answer)?;
+    Ok(LastPosted { header: Some(header), is_current })
 }
 
 /// Logs a lasting failure of a repeated step once, and its end.

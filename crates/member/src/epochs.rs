@@ -3,7 +3,14 @@
 
 mod own_log;
 
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use std::{
+    convert::Infallible,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use larkspur_api::{
     Channel, Code, MAX_CLOSINGS_BYTES, Refusal,
@@ -35,6 +42,8 @@ pub struct Epochs {
     log: Reader,
     /// Held while a closing proof is checked and saved.
     learning: Mutex<()>,
+    /// The last epoch that has closed by the ledger's word.
+    suspected: AtomicU64,
 }
 
 impl Epochs {
@@ -55,7 +64,12 @@ impl Epochs {
         if !whole.is_empty() {
             log.save_closing_proofs(&whole)?;
         }
-        Ok(Self { known: watch::Sender::new(Arc::new(known)), log, learning: Mutex::default() })
+        Ok(Self {
+            known: watch::Sender::new(Arc::new(known)),
+            log,
+            learning: Mutex::default(),
+            suspected: 0.into(),
+        })
     }
 
     pub fn known(&self) -> Arc<Committees> {
@@ -64,6 +78,12 @@ impl Epochs {
 
     pub fn subscribe(&self) -> watch::Receiver<Arc<Committees>> {
         self.known.subscribe()
+    }
+
+    /// Has the member ask for the closing proof of `epoch` even while its log grows, as old disks
+    /// may have gone on with that epoch.
+    pub fn suspect_closed(&self, epoch: u64) {
+        self.suspected.store(epoch, Relaxed);
     }
 
     /// Waits for the closing proof of `epoch`.
@@ -115,7 +135,7 @@ impl Epochs {
             let is_closing = || status.borrow().plan.is_some_and(|plan| plan.is_submitted);
             while since.elapsed() < if is_closing() { PATIENCE_WITH_A_PLAN } else { patience } {
                 sleep(WATCH_PERIOD).await;
-                if height != newest() {
+                if height != newest() && self.suspected.load(Relaxed) < known.newest().epoch() {
                     (height, since) = (newest(), Instant::now());
                 }
                 while calls.try_join_next().is_some() {}

@@ -9,6 +9,7 @@ mod epochs;
 mod feeds;
 pub mod gateway;
 mod hold;
+mod informed;
 mod input;
 mod keys;
 mod ledger_reads;
@@ -33,6 +34,7 @@ mod workers;
 
 pub use config::{Clients, Config, ConfigError, Limits, TlsFiles};
 pub use engine::Engine;
+pub use informed::Informed;
 pub use keys::{KeyRing, Keys, Seat};
 pub use larkspur_store::key_file::KeysError;
 pub use links::tls_endpoints;

@@ -71,6 +71,8 @@ pub struct Status {
     pub abstaining: bool,
     /// Whether it stands by with a safety state that does not let it sign (R1).
     pub must_recover: bool,
+    /// Whether it cannot join until it, or a peer, has heard from the ledger (R19).
+    pub waits_for_ledger: bool,
     /// Its view.
     pub view: u64,
     /// Who leads that view.
@@ -98,6 +100,7 @@ impl Status {
             voting: false,
             abstaining: false,
             must_recover: false,
+            waits_for_ledger: false,
             view: 0,
             leader: MemberId(0),
             connected: MemberSet::default(),
@@ -151,6 +154,9 @@ impl Status {
             Role::Standby(Standby::Leaving) => Some("leaving"),
             Role::Standby(Standby::Behind) => Some(Code::CatchingUp.name()),
             Role::Standby(Standby::Level) => Some("standby"),
+            Role::Seated(_) if self.waits_for_ledger && self.refusing == Some(Code::CatchingUp) => {
+                Some("waiting_for_ledger")
+            }
             Role::Seated(_) => {
                 let code = self.trouble().or((!self.voting).then_some(Code::CatchingUp));
                 // It takes transactions meanwhile, so no refusal has this name.

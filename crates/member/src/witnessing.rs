@@ -6,8 +6,8 @@ use std::{
     time::Duration,
 };
 
-use larkspur_base::{BaseLedger, Finding, MEMBER_PAUSE, Monitor};
-use larkspur_proof::{CertifiedHeader, Committee, MemberId};
+use larkspur_base::{BaseLedger, Finding, LastPosted, MEMBER_PAUSE, Monitor};
+use larkspur_proof::{Committee, MemberId};
 use larkspur_protocol::Event;
 use larkspur_store::Reader;
 use tokio::{
@@ -17,7 +17,7 @@ use tokio::{
 
 use crate::{input::Input, tasks::Tasks};
 
-/// How long a start waits for the ledger. The committee must be able to restart without it.
+/// How long a start waits for the ledger before it asks its peers, who may inform it instead (R19).
 const FIRST_ANSWER_TIME: Duration = Duration::from_secs(2);
 
 /// What the witness reports.
@@ -51,7 +51,7 @@ pub fn start(
 
 /// The last posted header of each of the ledger's answers.
 pub struct Posted {
-    answers: watch::Receiver<Option<CertifiedHeader>>,
+    answers: watch::Receiver<LastPosted>,
     first_answer: Arc<OnceLock<()>>,
 }
 
@@ -59,28 +59,41 @@ impl Posted {
     /// Joining (R5): returns once there is an answer to take, or the ledger has taken too long.
     pub async fn wait_for_the_first(&self) {
         if timeout(FIRST_ANSWER_TIME, self.answers.clone().changed()).await.is_err() {
-            tracing::warn!("the ledger does not answer, so this member joins by its peers alone");
+            tracing::warn!("the ledger does not answer, so this member turns to its peers");
         }
     }
 
     /// The answer that has come, if any. The caller must give it to the replica before its first step.
     pub fn take(&mut self) -> Option<Event> {
         self.answers.has_changed().ok().filter(|&has_changed| has_changed)?;
-        _ = self.first_answer.set(());
-        Some(self.event())
+        self.event().inspect(|_| _ = self.first_answer.set(()))
+    }
+
+    /// Resolves once the ledger shows a header of an epoch after this one.
+    pub fn until_later_than(&self, epoch: u64) -> impl Future<Output = Option<()>> + use<> {
+        let mut answers = self.answers.clone();
+        let is_later =
+            move |it: &LastPosted| it.header.as_ref().is_some_and(|it| it.header.epoch > epoch);
+        async move { answers.wait_for(is_later).await.ok().map(drop) }
     }
 
     /// Gives the replica each later answer.
     pub async fn pass_on(mut self, inputs: mpsc::Sender<Input>) -> Option<()> {
         loop {
             self.answers.changed().await.ok()?;
-            inputs.send(self.event().into()).await.ok()?;
-            _ = self.first_answer.set(());
+            if let Some(event) = self.event() {
+                inputs.send(event.into()).await.ok()?;
+                _ = self.first_answer.set(());
+            }
         }
     }
 
-    fn event(&mut self) -> Event {
-        let header = self.answers.borrow_and_update().clone().map(Box::new);
-        header.map_or(Event::NothingPosted, Event::Posted)
+    fn event(&mut self) -> Option<Event> {
+        let LastPosted { header, is_current } = self.answers.borrow_and_update().clone();
+        let header = header.map(Box::new);
+        match is_current {
+            true => Some(header.map_or(Event::NothingPosted, Event::Posted)),
+            false => header.map(Event::Shown),
+        }
     }
 }

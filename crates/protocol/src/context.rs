@@ -34,6 +34,8 @@ pub struct Context {
     pub scale: Scale,
     /// The round trip within which a quorum has lately answered. Byzantine members cannot lengthen it.
     pub round_trip_ms: u64,
+    /// Whether the member has more to go by than disks that may all be old (R19).
+    pub is_informed: bool,
     pub peers: Peers,
     pub relief: Relief,
     pub buckets: Buckets,

@@ -77,6 +77,7 @@ impl Member {
             mempool: Mempool::new(&committee, 0),
             fetcher: Fetcher::new(&committee, me),
             cx: Context {
+                is_informed: true,
                 clock: Clock::new(Now::default()),
                 rng: ChaCha20Rng::from_seed([0; 32]),
                 scale: Default::default(),

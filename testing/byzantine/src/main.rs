@@ -113,9 +113,13 @@ fn main() -> anyhow::Result<()> {
     let (_, settings) = tokio::sync::watch::channel(config.clone());
     let (keys, never) = (Keys::load(&config.key)?, CancellationToken::new());
     loop {
-        match larkspur_member::run_with(&settings, backend(&args), &never, |setup, now| {
-            start(&args, &keys, setup, now)
-        }) {
+        match larkspur_member::run_with(
+            &settings,
+            backend(&args),
+            &Default::default(),
+            &never,
+            |setup, now| start(&args, &keys, setup, now),
+        ) {
             // A replica believes its own lane, so the log of a member that forges diverges.
             Err(RunError::Halt(_)) => fs::remove_dir_all(&config.data)?,
             ended => return Ok(ended?),

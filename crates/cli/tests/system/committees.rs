@@ -56,7 +56,7 @@ async fn a_killed_member_catches_up_and_signs_again() {
 
 /// Where the host cannot drop unsynced writes, the power loss is a second kill.
 #[tokio::test]
-async fn a_whole_committee_restarts_unaided_after_a_kill_and_after_a_power_loss() {
+async fn a_whole_committee_restarts_from_its_own_disks_after_a_kill_and_after_a_power_loss() {
     let options = Options { may_lose_power: MemberSet(0b1111), cuttable: true, ..committee_of(4) };
     let mut stage = Stage::start(options).await;
     let _load = stage.till.keep_paying();
@@ -66,6 +66,7 @@ async fn a_whole_committee_restarts_unaided_after_a_kill_and_after_a_power_loss(
         stage.till.confirm(500).await;
         stage.hit_all(action).await;
         stage.hit_all(Action::Restart).await;
+        stage.go_on_without_ledger().await;
     }
     stage.finish().await;
 }

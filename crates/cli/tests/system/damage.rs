@@ -130,6 +130,7 @@ async fn a_flipped_bit_on_every_member_is_repaired_from_the_others() {
     // Two members cannot tell duplicates until they have this batch again.
     data[..2].iter().for_each(|data| harm(data, &paid[2].id.hash().0[..16], flip));
     stage.hit_all(Action::Restart).await;
+    stage.go_on_without_ledger().await;
 
     stage.till.confirm(100).await;
     for member in MEMBERS {
@@ -201,6 +202,7 @@ async fn three_members_whose_logs_are_cut_short_certify_no_position_twice() {
     for member in &MEMBERS[..3] {
         stage.hit(Action::Restart, *member).await;
     }
+    stage.go_on_without_ledger().await;
     for member in &MEMBERS[..3] {
         // It has joined, and may sign. It lacks blocks, so it does not say that it votes.
         stage.until_refusing(*member, Some(Code::Stalled)).await;

@@ -143,6 +143,7 @@ async fn disks_that_are_old_empty_or_without_closing_proofs_find_the_newest_epoc
     stage.hit_all(Action::Kill).await;
     fs::remove_file(stage.config(damaged).data.join("closing-proofs")).unwrap();
     stage.hit_all(Action::Restart).await;
+    stage.go_on_without_ledger().await;
     stage.prove_that_it_signs(damaged).await;
     stage.finish().await;
 }

@@ -275,6 +275,7 @@ async fn members_that_restart_while_the_ledger_is_down_serve_new_readers() {
     stage.cluster.kill_ledger().await;
     stage.hit_all(Action::Kill).await;
     stage.hit_all(Action::Restart).await;
+    stage.go_on_without_ledger().await;
 
     let certified = stage.till.confirm(1).await.remove(0).certified;
     for member in stage.everyone().iter() {

@@ -435,6 +435,25 @@ fn write_release(path: &Path, version: u32) {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn members_that_all_become_their_next_binary_at_once_need_no_ledger() {
+    let mut stage = Stage::start(committee_of(4)).await;
+    let (dir, next) = (&stage.cluster.layout().dir().to_owned(), protocol() + 1);
+    write_release(&dir.join("next"), next);
+    for member in stage.everyone().iter() {
+        stage.configure(member, |config| config.next_binary = Some(dir.join("next")));
+        kill_process(stage.pid(member), Signal::HUP).unwrap();
+        until("it has reloaded", async || stage.log(member).contains("reloaded")).await;
+    }
+    sign(dir, &FOUNDERS, &plan(dir, &format!("--protocol {next}")).await).await;
+    stage.cluster.kill_ledger().await;
+    run(dir, "epoch submit plan.lkpl").await;
+    for member in stage.everyone().iter() {
+        stage.status_once(member, "votes again", |it| it.protocol == next && it.voting).await;
+    }
+    stage.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn at_the_end_of_an_epoch_each_member_becomes_the_binary_that_speaks_the_next_protocol() {
     let mut stage = Stage::start(committee_of(4)).await;
     let (dir, next) = (&stage.cluster.layout().dir().to_owned(), protocol() + 1);

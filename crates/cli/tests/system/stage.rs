@@ -16,7 +16,7 @@ use larkspur_harness::{
 };
 use larkspur_member::Config;
 use larkspur_proof::{MemberId, MemberSet, RoundHeader};
-use rustix::process::Pid;
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -147,6 +147,16 @@ impl Stage {
 
     pub fn pid(&self, member: MemberId) -> Pid {
         Pid::from_raw(self.cluster.pid(member).unwrap() as i32).unwrap()
+    }
+
+    /// After a restart of all with no ledger: signals member 0 once it says that it waits (R19).
+    pub async fn go_on_without_ledger(&self) {
+        let admin = self.config(MemberId(0)).admin_listen;
+        until("member 0 waits for the ledger", async || {
+            http_get(admin, "/readyz").await.is_some_and(|it| it.ends_with("waiting_for_ledger\n"))
+        })
+        .await;
+        kill_process(self.pid(MemberId(0)), Signal::USR1).unwrap();
     }
 
     pub fn config(&self, member: MemberId) -> Config {

@@ -9,6 +9,7 @@ mod memory;
 use std::{cmp::Ordering, collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
 
 use larkspur_api::{Code, Refusal, member_client, v1};
+use larkspur_base::LastPosted;
 pub use larkspur_base::{Finding, MEMBER_PAUSE};
 use larkspur_proof::{CertifiedHeader, Digest, FinalRound, Header, Height, Round};
 use larkspur_store::Reader;
@@ -46,7 +47,7 @@ pub struct Witness {
     /// Where it reports.
     pub finding: watch::Sender<Finding>,
     /// Is sent the last posted header, unverified, with every answer of the ledger (R5).
-    pub posted: watch::Sender<Option<CertifiedHeader>>,
+    pub posted: watch::Sender<LastPosted>,
 }
 
 impl Witness {
@@ -123,11 +124,13 @@ impl Witness {
                 *offer = self.ledger.memory().backup().excerpt(wanted);
                 Code::CatchingUp
             })?;
-        self.posted.send_replace(posted.clone());
         let matches = match &newest {
             Some(newest) => self.matches(answer.round.as_ref(), &newest.header, fetched).await?,
             None => true,
         };
+        // Until its wait after a start is over, the ledger may yet turn out to be an old copy (R19).
+        let is_current = matches && answer.is_complete;
+        self.posted.send_replace(LastPosted { header: posted.clone(), is_current });
         // The backup first: a draft is released once members show it, and they must hold its transactions.
         let memory = self.ledger.memory().clone();
         off_thread(move || {

@@ -422,7 +422,7 @@ async fn a_witness_learns_the_last_posted_header_and_mismatches_if_its_log_has_a
             never = witness.run() => match never {},
             finding = finding.wait_for(|it| it.is_reached) => *finding.unwrap(),
         };
-        assert_eq!(shown.borrow().as_ref(), Some(&*posted.certified));
+        assert_eq!(shown.borrow().header.as_ref(), Some(&*posted.certified));
         assert_eq!(finding.is_mismatched, own.header() != posted.header());
         ledger.restart();
     }

@@ -60,9 +60,12 @@ impl Process<'_> {
 
         let Connected { links, inputs, input_sender, tasks: link_tasks } =
             self.plans.connector.connect(committee, seat);
+        let (later, epochs) = (posted.until_later_than(epoch), self.epochs.clone());
+        tasks.spawn(async move { later.await.map(|()| epochs.suspect_closed(epoch)) });
         tasks.spawn(posted.pass_on(input_sender.clone()));
         tasks.spawn(self.plans.clone().pass_on(epoch, input_sender.clone()));
         tasks.spawn(self.report_kept(committee.clone(), me, input_sender.clone()));
+        tasks.spawn(self.member.informed.clone().report(status.clone(), input_sender.clone()));
         let peers = (me, &links, &input_sender);
         let background = Background::start(
             &tasks,
@@ -93,6 +96,7 @@ impl Process<'_> {
             metrics: metrics.clone(),
             is_clock_wrong: false,
             hold: if is_level { Hold::AT_A_SWITCH } else { Hold::default() },
+            informed: self.member.informed.clone(),
             failed_views: 0,
             closing_proof: None,
             progress: Progress::if_wanted(),

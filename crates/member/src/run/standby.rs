@@ -112,6 +112,10 @@ impl Process<'_> {
                     while let Some(run) = runs.next().await
                         && standby.wanted() == Wanted::From(run[0].header().height)
                     {
+                        // Only a working committee makes recent batches (R19).
+                        if run.last().is_some_and(|last| feeds.is_recent(last.header())) {
+                            self.member.informed.set();
+                        }
                         if self.append(known, standby, run)? {
                             return Ok(());
                         }

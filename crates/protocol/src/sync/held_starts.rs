@@ -1,4 +1,7 @@
-//! When to answer a peer's start (R13).
+//! When to answer a peer's start (R13, R19).
+//!
+//! A member answers none until it is informed, so that members which have all just started cannot
+//! join by each other's disks alone.
 //!
 //! A member that has answered gives no early share for the blocks in flight. So while blocks are
 //! committing, it first lets the start's nonce into the log, after which the answer costs nothing.
@@ -33,7 +36,7 @@ impl HeldStarts {
     ) {
         if nonce & START_BIT == 0 {
             serve_report(cx, safety, from, nonce);
-        } else if !is_worth_holding(cx, safety, pacemaker, (from, nonce)) {
+        } else if cx.is_informed && !is_worth_holding(cx, safety, pacemaker, (from, nonce)) {
             self.0.remove(&from);
             answer(cx, safety, from, nonce);
         } else if self.0.get(&from).is_none_or(|held| held.nonce != nonce) {
@@ -52,8 +55,9 @@ impl HeldStarts {
     ) {
         self.0.retain(|&peer, held| cx.peers.is_linked_since(peer, held.since_ms));
         self.0.retain(|&peer, held| {
-            let is_held = is_worth_holding(cx, safety, pacemaker, (peer, held.nonce))
-                && !cx.clock.passed(held.since_ms, pacemaker.measured_ms());
+            let is_held = !cx.is_informed
+                || (is_worth_holding(cx, safety, pacemaker, (peer, held.nonce))
+                    && !cx.clock.passed(held.since_ms, pacemaker.measured_ms()));
             if !is_held {
                 answer(cx, safety, peer, held.nonce);
             } else if pacemaker.leader() == cx.me && !mem::replace(&mut held.is_proposed, true) {

@@ -146,6 +146,7 @@ impl Setup {
             run_with(
                 &tokio::sync::watch::channel(config).1,
                 &larkspur_ledger::StandInBackend,
+                &Default::default(),
                 &CancellationToken::new(),
                 start,
             )

@@ -45,6 +45,7 @@ pub struct Carried {
     pub recovered: Recovered,
     /// Its lane, and what waits for admission to that, if it had a seat.
     pub lane: Option<(OldLane, Entry)>,
+    pub is_informed: bool,
 }
 
 pub struct Host {
@@ -175,14 +176,13 @@ impl Host {
     pub fn leave(&mut self) -> Carried {
         self.life += 1;
         let Some(Process { replica, entry, mailbox, .. }) = self.process.take() else {
-            return Carried {
-                recovered: self.standby.take().expect("it runs").leave(),
-                lane: None,
-            };
+            let recovered = self.standby.take().expect("it runs").leave();
+            return Carried { is_informed: recovered.certified.is_some(), recovered, lane: None };
         };
         assert!(mailbox.is_empty(), "it leaves straight after a step");
+        let is_informed = replica.status().is_informed;
         let Departure { recovered, lane } = replica.leave();
-        Carried { recovered, lane: Some((lane, entry)) }
+        Carried { recovered, lane: Some((lane, entry)), is_informed }
     }
 
     fn take_seat(&mut self, scenario: &Scenario, keyrings: &[Keyring], me: MemberId) {
@@ -219,12 +219,12 @@ impl Host {
         carried: Option<Carried>,
         (now_ms, unix_ms): (u64, u64),
     ) -> Result<(), Halt> {
-        let Carried { recovered, lane } = carried.unwrap_or_else(|| {
+        let Carried { recovered, lane, is_informed } = carried.unwrap_or_else(|| {
             let recovered;
             (recovered, self.ids) = self.disk.open();
             let random = mix(&[scenario.seed, self.address.host as u64, self.life.into()]);
             self.nonce = Some(ProcessNonce::new(random.into()));
-            Carried { recovered, lane: None }
+            Carried { recovered, lane: None, is_informed: false }
         });
         let (keyring, committees) = (&keyrings[self.epoch()], self.committees(keyrings));
         let ids = self.ids.clone();
@@ -254,6 +254,9 @@ impl Host {
         let steady_ms = self.rng.one_of(&[0, 86_400_000]);
         let mut replica = Replica::new(setup, Now { steady_ms, unix_ms })?;
         replica.handle(Event::Kept(kept), Now { steady_ms, unix_ms });
+        if is_informed {
+            replica.handle(Event::Informed, Now { steady_ms, unix_ms });
+        }
         let (lane, entry) = lane.unzip();
         lane.into_iter().for_each(|lane| replica.inherit(lane));
         self.process = Some(Process {

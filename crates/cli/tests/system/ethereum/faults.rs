@@ -4,7 +4,10 @@ use std::{process::Stdio, time::Duration};
 
 use larkspur_client::{Code, Error, EthereumNode, Inclusion, Key, MemberStatus, Route};
 use larkspur_ethereum::{Account, Ethereum};
-use larkspur_harness::{cluster::Anvil, faults::Action};
+use larkspur_harness::{
+    cluster::Anvil,
+    faults::{Action, Target},
+};
 use larkspur_proof::{
     Error::NotOnChain, Height, MemberId, Round, Transaction, TransactionDraft, Via,
 };
@@ -16,7 +19,10 @@ use super::{
     node::{Miner, Node, quantity},
     on_ethereum,
 };
-use crate::stage::{BINARY, Stage, metric, until, within};
+use crate::{
+    disks::outages::{OLD, assert_that_they_catch_up, assert_that_they_wait},
+    stage::{BINARY, Stage, metric, until, within},
+};
 
 pub fn chain(stage: &Stage) -> &Anvil {
     stage.cluster.anvil().unwrap()
@@ -66,6 +72,29 @@ pub async fn settle_a_payment(stage: &Stage) {
         node.newest().await.unwrap().is_some_and(|it| it.settled_head > paid.position())
     })
     .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_quorum_of_old_disks_waits_while_its_ethereum_node_is_behind() {
+    let mut stage = Stage::start(on_ethereum(1)).await;
+    let (miner, _mining) = Miner::take_over(chain(&stage)).await;
+    let early_block = call(&stage, "eth_blockNumber", json!([])).await;
+    let paid = stage.till.confirm(1).await.remove(0);
+    settle_a_payment(&stage).await;
+    // Anvil keeps the state of only its newest blocks.
+    let no_blocks = miner.lock().await;
+    stage.hit_all(Action::Kill).await;
+    let node = Node::of(chain(&stage)).await;
+    node.stay_at(Some(early_block));
+    for member in OLD.map(MemberId) {
+        stage.configure(member, |config| config.ethereum_url = Some(node.url.clone()));
+    }
+    stage.cluster.apply(Action::RollbackDisk, Target::members(OLD)).await.unwrap();
+    assert_that_they_wait(&stage, &OLD).await;
+    assert!(node.calls() > 0);
+    node.stay_at(None);
+    drop(no_blocks);
+    assert_that_they_catch_up(&stage, &paid).await;
 }
 
 fn ledger_only(stage: &Stage) -> Transaction {

@@ -34,6 +34,8 @@ enum Behaviour {
 struct Record {
     /// It has no events from earlier blocks.
     oldest_block: u64,
+    /// The newest block that it has, if that does not move.
+    last_block: Option<Value>,
     calls: usize,
     sent_transactions: usize,
     refused_transactions: usize,
@@ -80,6 +82,11 @@ impl Node {
 
     pub fn drop_events_before(&self, block: u64) {
         self.record.lock().unwrap().oldest_block = block;
+    }
+
+    /// It has no block after this one, until it is given `None`.
+    pub fn stay_at(&self, block: Option<Value>) {
+        self.record.lock().unwrap().last_block = block;
     }
 
     pub fn revert_next_estimate(&self, error: &'static str) {
@@ -183,7 +190,13 @@ async fn answer(
         let error = json!({ "code": 3, "message": "execution reverted", "data": selector });
         return Ok(Json(json!({ "jsonrpc": "2.0", "id": call["id"], "error": error })));
     }
-    if let Some(number) = finalized.filter(|_| first == "finalized") {
+    let last = record
+        .lock()
+        .unwrap()
+        .last_block
+        .clone()
+        .filter(|_| first == "latest" || first == "finalized");
+    if let Some(number) = finalized.filter(|_| first == "finalized").or(last) {
         call["params"][0] = number;
     }
     if let Some(function) = record.lock().unwrap().empty
