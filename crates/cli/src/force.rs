@@ -1,5 +1,8 @@
-use larkspur_client::{Code, Error, Forced, Inclusion, Key, Options};
-use larkspur_proof::Via;
+use std::time::{Duration, SystemTime};
+
+use larkspur_client::{Client, Code, Error, Forced, Inclusion, Key, Options};
+use larkspur_proof::{Transaction, Via};
+use tokio::time::timeout;
 
 use crate::{
     common::{AccountArgs, Output, Result, TrustArgs, for_client},
@@ -65,7 +68,11 @@ pub async fn run(mut args: Args, output: Output) -> Result {
     if node.is_some() {
         output.progress("waiting for a finalized block with its slot...");
     }
-    let slot = match client.force(transaction).await {
+    let answer = match args.wait && node.is_none() {
+        true => force_patiently(&client, transaction).await,
+        false => client.force(transaction).await,
+    };
+    let slot = match answer {
         Ok(Forced::Accepted(receipt)) => {
             show(&Inclusion::Accepted(receipt.clone())).map(|()| receipt.position)?
         }
@@ -85,4 +92,21 @@ pub async fn run(mut args: Args, output: Output) -> Result {
         show(&client.wait_final(Key::Id(*transaction.id())).await.map_err(user::explain)?)?;
     }
     Ok(())
+}
+
+/// A ledger that has just started may hold a call for longer than a client waits, but answers before the
+/// transaction expires (G22b). Forcing the same bytes again is safe.
+async fn force_patiently(
+    client: &Client,
+    transaction: &Transaction,
+) -> std::result::Result<Forced, Error> {
+    /// Less than the client's own limit.
+    const ATTEMPT: Duration = Duration::from_secs(25);
+    let expiry = SystemTime::UNIX_EPOCH + Duration::from_millis(transaction.id().expiry_ms());
+    while SystemTime::now() < expiry {
+        if let Ok(answer) = timeout(ATTEMPT, client.force(transaction)).await {
+            return answer;
+        }
+    }
+    client.force(transaction).await
 }

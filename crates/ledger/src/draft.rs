@@ -11,7 +11,7 @@ const DOMAIN: Domain = Domain::new("larkspur/ledger-draft/v1");
 /// can be made of it. Its signature lets an old copy of the ledger take it back from anyone (G22f).
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Draft {
-    /// When the process that signed it started, in Unix nanoseconds. Of two rivals, only the later one
+    /// When the process that signed it began to sign drafts, in Unix nanoseconds. Of two rivals, only the later one
     /// can have been released.
     pub(crate) started_ns: u64,
     /// The unreleased rounds before `end`, in order.

@@ -16,7 +16,7 @@ impl Ledger {
         let mut tip = self.tip.clone();
         let (mut reached, mut since) = (None, Instant::now());
         while let Ok(progress) =
-            tip.wait_for(|tip| tip.wanted.is_some()).await.map(|it| it.progress())
+            tip.wait_for(|tip| tip.wanted.is_some()).await.map(|it| (it.lack, it.written))
         {
             if reached.replace(progress) != Some(progress) {
                 since = Instant::now();

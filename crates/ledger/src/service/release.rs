@@ -118,12 +118,16 @@ impl Release {
         }
     }
 
-    /// Whether so many members are of version 0.2.0 that no quorum can sync a draft. That takes more
-    /// than f, so faulty members alone cannot claim it.
+    /// Whether members of version 0.2.0 are present, and the others are too few to sync a draft. Faulty
+    /// members cannot claim that while a quorum of honest ones is present.
     pub(super) fn awaits_upgrade(&self) -> bool {
         let members = self.members();
-        let old = members.heard.iter().flatten().filter(|it| !it.keeps_drafts).count();
-        old > members.heard.len() - members.quorum
+        let keep_drafts = Vec::from_iter(members.heard.iter().filter_map(|heard| match heard {
+            Some(heard) => heard.is_present.then_some(heard.keeps_drafts),
+            None => members.expects_all.then_some(true),
+        }));
+        let upgraded = keep_drafts.iter().filter(|&&it| it).count();
+        upgraded < members.quorum.min(keep_drafts.len())
     }
 
     /// Releases all before `overdue`, whether or not members have it.

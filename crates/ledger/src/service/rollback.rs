@@ -146,7 +146,7 @@ impl Ledger {
         let verify = |ledger: &Self| Ok(draft.verify(&ledger.committee()).map(|()| draft)?);
         let draft = self.blocking(connection, verify).await?;
         let is_decided = self.is_decided(&self.tip.borrow(), draft.last_round());
-        if draft.started_ns != self.witnesses.started_ns && !is_decided {
+        if !self.witnesses.is_own(&draft) && !is_decided {
             self.ask(|to| Command::Drafted(holder, Box::new(draft), to)).await?;
         }
         Ok(())
@@ -159,7 +159,7 @@ impl Ledger {
         connection: &Connection,
         draft: Option<&Draft>,
     ) -> Result<bool, Refusal> {
-        let earlier = draft.filter(|it| it.started_ns != self.witnesses.started_ns);
+        let earlier = draft.filter(|it| !self.witnesses.is_own(it));
         let Some(&Draft { end, digest, .. }) = earlier else { return Ok(false) };
         let lacks = move |ledger: &Self| {
             let written = ledger.tip.borrow().written;

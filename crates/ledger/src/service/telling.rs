@@ -153,7 +153,7 @@ impl Ledger {
         let header = |round| Ok::<_, Refusal>(self.rounds.get(Round(round))?.header);
         let rounds = (released.round.0..end.round.0).map(header).collect::<Result<_, _>>()?;
         let digest = self.chain_before(end)?.ok_or(Code::Internal)?;
-        let (network, started_ns) = (self.committee().network(), self.witnesses.started_ns);
+        let (network, started_ns) = (self.committee().network(), self.witnesses.started_ns());
         Ok(Draft::sign(network, started_ns, rounds, (end, digest), &self.key))
     }
 

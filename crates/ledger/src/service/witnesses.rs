@@ -3,7 +3,7 @@
 
 use std::{
     cmp::Reverse,
-    sync::{Arc, Mutex},
+    sync::{Arc, Mutex, OnceLock},
     time::{Duration, SystemTime},
 };
 
@@ -86,7 +86,7 @@ struct Start {
 pub(super) struct Witnesses {
     pub(super) challenge: Challenge,
     /// See [`Draft::started_ns`].
-    pub(super) started_ns: u64,
+    started_ns: OnceLock<u64>,
     pub(super) waits: Waits,
     began: Instant,
     round_length: Duration,
@@ -106,7 +106,7 @@ impl Witnesses {
     ) -> Self {
         Self {
             challenge: Challenge::random(),
-            started_ns: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as u64,
+            started_ns: OnceLock::new(),
             waits: Waits::default(),
             began: Instant::now(),
             round_length,
@@ -135,6 +135,17 @@ impl Witnesses {
                 (start.called, start.vouching) = Default::default();
             });
         }
+    }
+
+    /// The clock is read only for the first draft, as it is often wrong while a machine boots.
+    pub(super) fn started_ns(&self) -> u64 {
+        let now_ns = || SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as u64;
+        *self.started_ns.get_or_init(now_ns)
+    }
+
+    /// Whether this start has signed `draft`.
+    pub(super) fn is_own(&self, draft: &Draft) -> bool {
+        self.started_ns.get() == Some(&draft.started_ns)
     }
 
     /// The members of the ledger's committee that have called since the start.
@@ -351,7 +362,7 @@ impl Ledger {
 
     /// Only a draft of this start counts, because one of an earlier start would lose to any rival since.
     pub(super) fn reach_of(&self, draft: Option<&Draft>) -> Position {
-        let own = draft.filter(|it| it.started_ns == self.witnesses.started_ns);
+        let own = draft.filter(|it| self.witnesses.is_own(it));
         own.map(|it| it.end).unwrap_or_default()
     }
 

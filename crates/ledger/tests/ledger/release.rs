@@ -292,6 +292,41 @@ async fn after_a_change_of_committee_a_receipt_waits_for_members_that_have_not_c
 }
 
 #[tokio::test]
+async fn one_members_draft_of_a_later_start_does_not_outrank_that_of_a_quorum() {
+    let (mut ledger, old, mut members) = attended().await;
+    let [forced, lost] = ledger.transactions();
+    write_slot(&ledger, &forced).await;
+    sync(&ledger, &mut members[..3]).await;
+    ledger.restart();
+    members[3].acknowledge(&ledger).await;
+    write_slot(&ledger, &lost).await;
+    members[3].exchange(&ledger, false).await;
+    // It has lost all but the draft.
+    (members[3].seen, members[3].backup) = Default::default();
+
+    ledger.waits.all_members = BY_HAND;
+    start_on(&mut ledger, &old);
+    catch_up(&ledger, &mut members).await;
+    sync(&ledger, &mut members).await;
+    assert_eq!(ledger.inclusion(&forced).await, Ok(Receipt(at(1, 0))));
+}
+
+#[tokio::test]
+async fn a_member_of_version_0_2_completes_a_quorum_while_another_is_down() {
+    let (mut ledger, _, mut members) = attended().await;
+    let [forced] = ledger.transactions();
+    ledger.restart();
+    exchange(&ledger, &mut members[..2]).await;
+    call(&ledger, 3, Default::default()).await.unwrap();
+    write_slot(&ledger, &forced).await;
+    sync(&ledger, &mut members[..2]).await;
+    let seen = call(&ledger, 3, Default::default()).await.unwrap().newest;
+    assert!(!seen.as_ref().unwrap().receipt.is_empty(), "it is told nothing that it can keep");
+    call(&ledger, 3, v1::WitnessRequest { seen, ..Default::default() }).await.unwrap();
+    assert_eq!(ledger.force(&forced).await, Ok(Receipt(at(1, 0))));
+}
+
+#[tokio::test]
 async fn members_that_call_and_sync_nothing_cannot_stop_forcing() {
     let (mut ledger, _, members) = attended().await;
     ledger.waits.release = A_WHILE;
@@ -386,4 +421,16 @@ async fn a_transaction_is_forced_though_a_start_outlasts_its_lifetime_and_its_se
     assert!(timeout(10 * A_WHILE, ledger.force(&forced)).await.is_err());
     eventually("it has a slot", async || ledger.inclusion(&forced).await == Ok(Receipt(at(1, 0))))
         .await;
+}
+
+#[tokio::test]
+async fn a_transaction_that_a_starting_ledger_has_no_room_to_keep_is_forced_while_its_sender_waits()
+{
+    let mut ledger = TestLedger::new();
+    ledger.signing_delay = BY_HAND;
+    ledger.restart();
+    let large = ledger.draft(&[0; 64 << 10]).sign(&ledger.fixture.sender);
+    let copies = FuturesUnordered::from_iter((0..100).map(|_| ledger.force(&large)));
+    let answers = timeout(Duration::from_secs(55), copies.collect::<Vec<_>>()).await;
+    assert_eq!(answers, Ok(vec![Ok(Receipt(at(1, 0))); 100]));
 }

@@ -217,7 +217,7 @@ impl Writer {
         let mut target = self.catch_up.as_ref().map_or(next, |it| it.target.next_slot());
         let drafted = drafted.filter(|&(from, _)| from < slots.end());
         if let Some((from, started_ns)) = drafted {
-            let chosen = self.chosen_draft().filter(|it| it.started_ns == started_ns);
+            let chosen = self.chosen_draft().filter(|it| self.drafts.leads_to(started_ns, it));
             target = chosen.map_or(target.min(from), |it| it.end);
         }
         if first > next || slots.end() <= next || target <= next {

@@ -32,7 +32,28 @@ fn rank(draft: &Draft) -> (u64, Position) {
     (draft.started_ns, draft.end)
 }
 
+/// Whether two drafts are known to be of one history.
+fn agree(first: &Draft, second: &Draft) -> bool {
+    first.started_ns == second.started_ns || first.digest == second.digest
+}
+
+impl Turnout {
+    /// Whether the members that have called without one of these drafts are fewer than a quorum.
+    fn may_have_had_quorum<'a>(
+        self,
+        drafts: impl Iterator<Item = (&'a Holder, &'a Draft)>,
+    ) -> bool {
+        let holders = drafts.filter(|(holder, _)| holder.is_some_and(|it| it.0 == self.epoch));
+        holders.count() > self.beyond_quorum
+    }
+}
+
 impl Drafts {
+    /// Whether the slots that this start has drafted are known to be those of `chosen`.
+    pub(super) fn leads_to(&self, started_ns: u64, chosen: &Draft) -> bool {
+        self.0.values().any(|it| it.started_ns == started_ns && agree(it, chosen))
+    }
+
     fn beyond(&self, next: Position) -> impl Iterator<Item = (&Holder, &Draft)> {
         self.0.iter().filter(move |(_, draft)| draft.end > next)
     }
@@ -56,13 +77,17 @@ impl Writer {
         self.restore_rounds()
     }
 
-    /// The draft to take back now: that of the latest start, once members have shown theirs, and have
-    /// no more to offer of what they know to be released.
+    /// The draft to take back now, once members have shown theirs, and have no more to offer of what they
+    /// know to be released. Those that a quorum may have synced go first, and of those the latest start's.
     pub(super) fn chosen_draft(&self) -> Option<&Draft> {
         let (catch_up, next) = (self.catch_up.as_ref()?, self.state.next_slot());
         let is_due = next >= catch_up.target.next_slot() || catch_up.has_had_lull;
         let drafts = self.drafts.beyond(next).map(|(_, draft)| draft);
-        drafts.max_by_key(|it| rank(it)).filter(|_| is_due && self.turnout.is_some())
+        let turnout = self.turnout.filter(|_| is_due)?;
+        drafts.max_by_key(|draft| {
+            let alike = self.drafts.beyond(next).filter(|(_, it)| agree(it, draft));
+            (turnout.may_have_had_quorum(alike), rank(draft))
+        })
     }
 
     /// Forgets the drafts of a start that does not continue the directories.
@@ -77,8 +102,7 @@ impl Writer {
     /// Whether a draft keeps the catch-up from ending. What was released in time was synced by a quorum,
     /// so it cannot be that another quorum is without it.
     pub(super) fn awaits_draft(&self, turnout: Turnout) -> bool {
-        let holders = || self.drafts.beyond(self.state.next_slot()).map(|(holder, _)| *holder);
-        let members = holders().flatten().filter(|&(epoch, _)| epoch == turnout.epoch).count();
-        members > turnout.beyond_quorum || (holders().next().is_some() && !self.is_in_lull())
+        let drafts = || self.drafts.beyond(self.state.next_slot());
+        turnout.may_have_had_quorum(drafts()) || (drafts().next().is_some() && !self.is_in_lull())
     }
 }
