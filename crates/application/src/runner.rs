@@ -71,6 +71,9 @@ impl Runner {
     }
 
     /// Changes after every commit, and whenever a newer batch is certified.
+    ///
+    /// With [`Finality::Settled`], a saved state counts as executed only once it is known to be settled,
+    /// as a runner of the other kind may have made it. Answer nothing from it until then.
     pub fn heads(&self) -> watch::Receiver<Heads> {
         self.heads.subscribe()
     }
@@ -131,8 +134,15 @@ impl Runner {
             });
             let done = work.await.unwrap_or_else(|lost| Err(lost.into()));
             application = done.map_err(Error::Application)?;
-            self.publish(&cursor);
+            // A new batch is as final as is needed, and so is all before it.
+            if cursor.last.height > resumed_at || self.is_final_enough(&cursor) {
+                self.publish(&cursor);
+            }
         }
+    }
+
+    fn is_final_enough(&self, saved: &Cursor) -> bool {
+        self.finality == Finality::Certified || saved.settled.height >= saved.last.height
     }
 
     /// Returns the cursor, and what a feed needs to compare the ledger's rounds with what was executed.
@@ -148,7 +158,9 @@ impl Runner {
             // The feed finds the closing proofs for a later epoch, and then verifies the header.
             let flaw = cursor.last.check(committee).err().filter(|it| !it.needs_closing_proofs());
             flaw.map_or(Ok(()), |flaw| Err(Error::OtherNetwork(flaw)))?;
-            self.publish(&cursor);
+            if self.is_final_enough(&cursor) {
+                self.publish(&cursor);
+            }
         }
         let history = history(&cursor, application).map_err(Error::Application)?;
         Ok((cursor, history))

@@ -199,6 +199,23 @@ async fn it_does_not_resume_on_another_chain_or_another_network() {
     assert_eq!(disk.executed().len(), 1);
 }
 
+#[tokio::test]
+async fn a_settled_runner_shows_no_head_until_the_state_that_it_resumes_has_settled() {
+    let (mut network, disk) = (Network::start(b"network1").await, Disk::default());
+    let batch = network.log.append(network.next_time_ms(), vec![network.transaction(0)]);
+    disk.0.lock().unwrap().1 = Some([batch.header().to_bytes(), vec![0; 20]].concat());
+    let runner = Runner::new(network.client.clone(), Finality::Settled);
+    let mut heads = runner.heads();
+    let mut run = Box::pin(runner.run(Recorder { disk, uncommitted: vec![], crash_at: None }));
+    assert!(futures::poll!(&mut run).is_pending());
+    assert_eq!(heads.borrow().executed.height, Height(0));
+
+    tokio::spawn(run);
+    network.ledger.post(vec![batch.to_bytes().into()]).await.unwrap();
+    let shown = heads.wait_for(|heads| heads.executed.height == Height(1));
+    assert_eq!(timeout(DEADLINE, shown).await.unwrap().unwrap().settled.height, Height(1));
+}
+
 #[test]
 fn the_guide_shows_the_example_as_it_is() {
     let guide = include_str!("../../../docs/integrate/application.md");

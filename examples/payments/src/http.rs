@@ -2,14 +2,15 @@
 //!
 //! Amounts are decimal strings, because JavaScript rounds JSON numbers above 2^53.
 
-use std::{sync::Arc, time::Duration};
+use std::{cmp::max_by_key, sync::Arc, time::Duration};
 
 use axum::{
     Json, Router,
     extract::{
-        Path, Query, State,
+        Path, Query, Request, State,
         rejection::{PathRejection, QueryRejection},
     },
+    middleware::map_request,
     routing::get,
 };
 use larkspur_api::{Code, Refusal, json::malformed};
@@ -47,6 +48,15 @@ pub fn router(database: Database, client: Client, heads: watch::Receiver<Heads>)
         .route("/v1/state-hashes/{height}", get(state_hash))
         .route("/v1/status", get(status))
         .with_state(Arc::new(Api { database, client, heads }))
+}
+
+/// Refuses every request until the runner has found the state of this height to be settled.
+pub fn once_settled(router: Router, saved: Height, heads: watch::Receiver<Heads>) -> Router {
+    router.layer(map_request(move |request: Request| {
+        let is_settled = heads.borrow().executed.height >= saved;
+        let why = "The saved state is not yet known to be settled.";
+        async move { is_settled.then_some(request).ok_or_else(|| Refusal::new(Code::CatchingUp, why)) }
+    }))
 }
 
 impl Api {
@@ -139,11 +149,14 @@ async fn status(State(api): State<Arc<Api>>) -> Answer {
     let head = |Head { height, position }| json!({ "height": height, "position": position });
     let read = api.read(move |state| {
         let (cursor, summary) = (state.cursor()?, state.summary()?);
+        let executed = cursor.map(|cursor| cursor.executed()).unwrap_or_default();
+        // The snapshot may be newer than the heads, and all that is executed is certified.
+        let certified = max_by_key(certified, executed, |head| head.height);
         Ok(json!({
             "in_sync": staleness <= IN_SYNC_WITHIN,
             "staleness_ms": staleness.as_millis(),
             "settled": head(settled),
-            "executed": head(cursor.map(|cursor| cursor.executed()).unwrap_or_default()),
+            "executed": head(executed),
             "certified": head(certified),
             "state_hash": summary.as_ref().map(|it| it.state_hash()),
             "accounts": summary.as_ref().map_or(0, |it| it.accounts),
@@ -163,6 +176,10 @@ mod tests {
             Options,
             proof::{codec::Codec, fixtures::Fixture},
         },
+    };
+    use tokio::{
+        io::{AsyncReadExt, AsyncWriteExt},
+        net::{TcpListener, TcpStream},
     };
 
     use super::*;
@@ -205,6 +222,45 @@ mod tests {
         let Json(balance) = account(api.clone(), Ok(Path(owner))).await.unwrap();
         let Json(status) = status(api).await.unwrap();
         assert_eq!([&balance["cents"], &status["supply_cents"]], ["9007199254740993"; 2]);
+    }
+
+    #[tokio::test]
+    async fn a_settled_only_copy_answers_nothing_from_a_state_that_may_be_unsettled() {
+        let (sender, heads) = watch::channel(Heads::default());
+        let router = once_settled(Router::new().route("/", get(async || ())), Height(2), heads);
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        let forever = std::future::pending();
+        tokio::spawn(larkspur_api::server::serve(listener, router, Default::default(), forever));
+        for (executed, expected) in [(0, "catching_up"), (2, "200 OK")] {
+            sender.send_modify(|heads| heads.executed.height = Height(executed));
+            let (mut call, mut answer) =
+                (TcpStream::connect(address).await.unwrap(), String::new());
+            call.write_all(b"GET / HTTP/1.1\r\nhost: a\r\nconnection: close\r\n\r\n")
+                .await
+                .unwrap();
+            call.read_to_string(&mut answer).await.unwrap();
+            assert!(answer.contains(expected), "{answer}");
+        }
+    }
+
+    /// A database that has committed one batch.
+    fn after_one_batch(dir: &std::path::Path, fixture: &Fixture) -> Database {
+        let (database, batch) = (Database::open(dir).unwrap(), fixture.log().append(1, vec![]));
+        let cursor = Cursor::from_bytes(&[batch.header().to_bytes(), vec![0; 20]].concat());
+        let summary = Summary::genesis(fixture.sender.public());
+        database.commit(Changes::default(), &summary, &cursor.unwrap()).unwrap();
+        database
+    }
+
+    #[tokio::test]
+    async fn a_commit_that_the_runner_has_yet_to_announce_counts_as_certified() {
+        let (dir, fixture) = (tempfile::tempdir().unwrap(), Fixture::new(4));
+        let database = after_one_batch(dir.path(), &fixture);
+        let client = Client::new(fixture.committee, Options::default()).unwrap();
+        let heads = watch::channel(Heads::default()).1;
+        let Json(status) = status(State(Arc::new(Api { database, client, heads }))).await.unwrap();
+        assert_eq!([&status["executed"]["height"], &status["certified"]["height"]], [1, 1]);
     }
 
     #[tokio::test]

@@ -112,7 +112,12 @@ async fn run(args: Run) -> Result<()> {
     let listener =
         listener.with_context(|| format!("cannot use {}: pass --listen", args.listen))?;
     println!("{}", json!({ "url": format!("http://{}", listener.local_addr()?) }));
-    let router = http::router(database.clone(), client, runner.heads());
+    let mut router = http::router(database.clone(), client, runner.heads());
+    if args.settled_only
+        && let Some(saved) = database.snapshot().cursor().map_err(|it| anyhow!(it))?
+    {
+        router = http::once_settled(router, saved.executed().height, runner.heads());
+    }
     tokio::spawn(server::serve(listener, router, server::Options::default(), pending()));
     let damage = tokio::select! {
         damage = database.damage() => damage,
