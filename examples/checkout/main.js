@@ -102,7 +102,7 @@ async function showResult({ transaction }, waitMs) {
 /** What the shop does with the file that a customer shows. */
 async function handOver(story, order, file, transactionFile) {
   console.log(story);
-  const { accepted, position, reason } = till.accept(order.reference, file, transactionFile);
+  const { accepted, position, reason } = await till.accept(order.reference, file, transactionFile);
   if (!accepted) return console.log(`  refused: ${reason}`);
   console.log(`  in the order at ${position}`);
   const outcome = await till.outcome(order.reference);

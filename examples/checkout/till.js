@@ -1,19 +1,19 @@
-// The merchant's side. `accept` needs only the committee file. `outcome` asks the shop's own copy
-// of the payments application.
+// The merchant's side. `accept` needs only the committee file, and the network once after each change
+// of committee. `outcome` asks the shop's own copy of the payments application.
 
 import { randomUUID } from "node:crypto";
 
-import { ProofError, verifyPayment } from "@larkspur/sdk";
+import { Client, ProofError, Refusal, verifyPayment } from "@larkspur/sdk";
 
 export class Till {
-  #committee;
+  #client;
   #account;
   #payments;
   /** From an order's reference to its payload and, once paid, the proof. A shop would use a database. */
   #orders = new Map();
 
   constructor(committee, account, payments) {
-    this.#committee = committee;
+    this.#client = new Client(committee);
     this.#account = account;
     this.#payments = payments;
   }
@@ -33,19 +33,31 @@ export class Till {
    * Is this order's payment in the log? Judges the file that a customer hands over: a pre-confirmation,
    * or else the ledger's final proof together with the transaction.
    */
-  accept(reference, file, transactionFile) {
+  async accept(reference, file, transactionFile) {
     const order = this.#orders.get(reference);
     if (!order) return refuse("there is no such order");
-    if (order.paid) return refuse("this order already has a payment");
 
     try {
       const expected = { sender: null, payload: order.payload, transaction: transactionFile };
-      order.paid = verifyPayment(this.#committee, file, expected);
+      const paid = await this.#verify(file, expected);
+      if (order.paid) return refuse("this order already has a payment");
+      order.paid = paid;
     } catch (error) {
       if (error instanceof ProofError) return refuse(error.message);
+      if (error instanceof Refusal) return refuse("the till is offline: show the same file again");
       throw error;
     }
     return { accepted: true, position: order.paid.position };
+  }
+
+  async #verify(file, expected) {
+    try {
+      return verifyPayment(this.#client.committees, file, expected);
+    } catch (error) {
+      // This says nothing against the proof: the committee may have changed.
+      if (error.code !== "wrong_epoch") throw error;
+      return verifyPayment(await this.#client.refreshCommittees(), file, expected);
+    }
   }
 
   /**
