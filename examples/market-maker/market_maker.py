@@ -26,6 +26,7 @@ from larkspur import (
     Outcome,
     Position,
     Preconfirmation,
+    Refusal,
     Refused,
     SenderKey,
     Transaction,
@@ -120,8 +121,15 @@ class MarketMaker:
             follower.cancel()
 
     async def report_fates(self, which: str, quotes: list[Transaction]) -> None:
-        dead = sum([isinstance(await self.client.wait_fate(quote), Dead) for quote in quotes])
-        print(f"of {which}, {dead} are dead and {len(quotes) - dead} have settled")
+        is_dead = []
+        for quote in quotes:
+            try:
+                is_dead.append(isinstance(await self.client.wait_fate(quote), Dead))
+            except Refusal as refusal:
+                if refusal.code != "pruned":
+                    raise
+                print(f"the ledger no longer knows whether {quote.id.hex()} has settled")
+        print(f"of {which}, {sum(is_dead)} are dead and {is_dead.count(False)} have settled")
 
     async def report(self) -> bool:
         kinds = ("confirmed", "refused", "unknown")
@@ -149,13 +157,28 @@ async def main() -> bool:
     parser.add_argument("--rate", type=int, default=1000, help="quotes a second")
     parser.add_argument("--seconds", type=int, default=5, help="how long to quote")
     parser.add_argument("--outbox", type=Path, default="quotes.outbox", help="where to save quotes")
+    node = os.environ.get("LARKSPUR_ETHEREUM_URL")
+    parser.add_argument("--ethereum-url", default=node, help="on Ethereum, a node that you trust")
+    parser.add_argument("--own-follower", help="on Ethereum, your follower's --ledger-listen URL")
     arguments = parser.parse_args()
     try:
         committee = Committee.load(arguments.committee)
     except (OSError, LarkspurError) as error:
         sys.exit(f"{error}\nStart `larkspur dev` in this directory, or pass --committee.")
-    async with Client(committee, Options(token=os.environ.get("LARKSPUR_TOKEN"))) as client:
-        maker = MarketMaker(client, Outbox(arguments.outbox))
+    if committee.contract and not (arguments.ethereum_url and arguments.own_follower):
+        sys.exit("On Ethereum, a quote's fate takes both --ethereum-url and --own-follower.")
+    try:
+        outbox = Outbox(arguments.outbox)
+    except BlockingIOError:
+        sys.exit(f"{arguments.outbox} is in use by another market maker: pass --outbox.")
+    options = Options(
+        token=os.environ.get("LARKSPUR_TOKEN"),
+        ethereum_url=arguments.ethereum_url,
+        ledger_url=arguments.own_follower,
+        is_own_follower=bool(arguments.own_follower),
+    )
+    async with Client(committee, options) as client:
+        maker = MarketMaker(client, outbox)
         await maker.recover()
         await maker.trade(arguments.rate, arguments.seconds)
         return await maker.report()

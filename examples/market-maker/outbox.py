@@ -1,5 +1,6 @@
 """The quotes that may have been sent, kept on disk so that a crash cannot lose track of them."""
 
+import fcntl
 import os
 from collections.abc import Sequence
 from pathlib import Path
@@ -11,7 +12,11 @@ class Outbox:
     """A file with one signed transaction a line, in hexadecimal."""
 
     def __init__(self, path: Path) -> None:
+        """Takes it until this process ends. Raises `BlockingIOError` if another has it."""
         self.path = path
+        # The lock has a file of its own, as the outbox's is removed and made anew.
+        lock = os.open(f"{path}.lock", os.O_RDWR | os.O_CREAT, 0o666)
+        fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
 
     def add(self, transactions: Sequence[Transaction]) -> None:
         """Returns once they would survive a power loss. Send them only then."""
