@@ -18,6 +18,7 @@ use larkspur_api::{
     v1::{self, epochs_client::EpochsClient},
 };
 use larkspur_proof::{ClosingProof, Committee, Committees, Digest};
+use tokio::{sync::Mutex, time::Instant};
 use tokio_util::task::AbortOnDropHandle;
 
 use self::schedule::Schedule;
@@ -28,12 +29,16 @@ use crate::{
 
 /// For one page of closing proofs.
 const TIMEOUT: Duration = Duration::from_secs(3);
+/// Between two searches for a ledger that does not answer.
+const SEARCH_PAUSE: Duration = Duration::from_secs(10);
 
 /// The task that asks the ledger. It starts when the client first turns to a member.
 #[derive(Default)]
 pub(crate) struct LedgerWatch {
     task: OnceLock<AbortOnDropHandle<()>>,
     schedule: Schedule,
+    /// When the members were last asked where the ledger is. It is locked while they are.
+    searched: Mutex<Option<Instant>>,
 }
 
 impl Client {
@@ -67,6 +72,24 @@ impl Network {
     /// Has the ledger asked soon, because the members may all have moved.
     pub fn suspect_a_change(&self) {
         self.ledger_watch.schedule.ask_soon();
+    }
+
+    /// Whether the members' closing proofs lead away from `url`, where the ledger does not answer.
+    pub async fn has_ledger_left(&self, url: &str) -> bool {
+        if self.options.ledger_url.is_some() {
+            return false;
+        }
+        let has_left = || self.roster().ledger_url != url;
+        let mut searched = self.ledger_watch.searched.lock().await;
+        if searched.is_none_or(|at| at.elapsed() >= SEARCH_PAUSE) {
+            let roster = self.roster();
+            let servers = Vec::from_iter(roster.servers().flat_map(Server::channel));
+            let ask = |server| self.ask(server, roster.committee.epoch());
+            let mut answers: FuturesUnordered<_> = servers.into_iter().map(ask).collect();
+            while !has_left() && answers.next().await.is_some() {}
+            *searched = Some(Instant::now());
+        }
+        has_left()
     }
 
     /// Waits until the ledger has answered once, or has failed to.

@@ -3,11 +3,7 @@
 use larkspur_api::{Code, Refusal, v1};
 use larkspur_proof::{AbsenceProof, Transaction, TxId, codec::Codec};
 
-use crate::{
-    Client, Error, Inclusion, Key,
-    error::answer,
-    ledger::{LEDGER_TIMEOUT, poll},
-};
+use crate::{Client, Error, Inclusion, Key, ledger::poll};
 
 /// The answer to "may I sign a replacement?". It rests on the stand-in's signature, or on
 /// the caller's own Ethereum node and [follower](crate::Options::is_own_follower).
@@ -23,7 +19,7 @@ pub enum Fate {
 }
 
 impl Client {
-    /// Says whether a replacement may be signed: only after [`Fate::Dead`]. It asks no member.
+    /// Says whether a replacement may be signed: only after [`Fate::Dead`]. It needs no member.
     ///
     /// It takes the whole transaction, because a mistyped id would be dead too.
     pub async fn fate(&self, transaction: &Transaction) -> Result<Fate, Error> {
@@ -37,8 +33,9 @@ impl Client {
             return Ok(if is_final { Fate::Settled(inclusion.into()) } else { Fate::Unknown });
         }
         let request = v1::AbsenceRequest { transaction: transaction.bytes().clone() };
-        let mut ledger = self.network.ledger();
-        let proof = match answer(LEDGER_TIMEOUT, ledger.prove_absence(request)).await {
+        let response = self
+            .call_ledger(request, |mut it, request| async move { it.prove_absence(request).await });
+        let proof = match response.await {
             Err(error) if matches!(error.code(), Some(Code::NotFound | Code::AlreadySequenced)) => {
                 return Ok(Fate::Unknown);
             }
@@ -66,13 +63,14 @@ impl Client {
     pub async fn wait_final_or_expired(&self, id: TxId) -> Result<Option<Inclusion>, Error> {
         poll(|| async {
             // Asked first, so that the look-up sees at least what this round settled.
-            let has_passed = self.ledger_status().await?.final_round.is_some_and(|round| {
+            let status = self.ledger_status().await;
+            if let Some(inclusion) = self.ledger_inclusion(Key::Id(id)).await? {
+                return Ok(inclusion.is_final().then_some(Some(inclusion)));
+            }
+            let has_passed = status?.final_round.is_some_and(|round| {
                 round.header.closed_ms.min(round.header.settled_log_time_ms) >= id.expiry_ms()
             });
-            Ok(match self.ledger_inclusion(Key::Id(id)).await? {
-                Some(inclusion) => inclusion.is_final().then_some(Some(inclusion)),
-                None => has_passed.then_some(None),
-            })
+            Ok(has_passed.then_some(None))
         })
         .await
     }

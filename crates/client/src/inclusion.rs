@@ -15,8 +15,7 @@ use larkspur_proof::{
 
 use crate::{
     Client, Contradiction, Error, Source,
-    error::answer,
-    ledger::{LEDGER_TIMEOUT, POLL_EVERY, SettledLog, poll},
+    ledger::{POLL_EVERY, SettledLog, poll},
     name_culprits,
     network::now_ms,
 };
@@ -310,29 +309,38 @@ impl Client {
         if self.is_on_ethereum() {
             self.node()?;
         }
-        match (self.served_inclusion(key).await, key) {
-            (served @ (Ok(None) | Err(Error::Refused(_))), Key::Id(id))
-                if self.is_on_ethereum() =>
-            {
-                let Some(forced) = self.forced_inclusion(id).await? else { return served };
-                if !self.is_superseded(&forced).await? {
-                    return Ok(Some(forced));
-                }
-                let why = "the follower does not have this transaction, which is settled";
-                served.and(Err(Refusal::new(Code::CatchingUp, why).into()))
-            }
-            (served, _) => served,
+        let served = self.served_inclusion(key).await;
+        match (&served, key) {
+            (Ok(Some(inclusion)), _) if inclusion.is_final() => served,
+            (_, Key::Id(id)) if self.is_on_ethereum() => self.or_from_contract(served, id).await,
+            _ => served,
         }
+    }
+
+    /// The better of what the contract shows and a follower's answer that is not final, and may be a lie.
+    async fn or_from_contract(
+        &self,
+        served: Result<Option<Inclusion>, Error>,
+        id: TxId,
+    ) -> Result<Option<Inclusion>, Error> {
+        let Some(forced) = self.forced_inclusion(id).await? else { return served };
+        let is_better = forced.is_final() || !matches!(served, Ok(Some(_)));
+        if is_better && !self.is_superseded(&forced).await? {
+            return Ok(Some(forced));
+        }
+        let why = "the follower does not have this transaction, which is settled";
+        served?.map(Some).ok_or_else(|| Refusal::new(Code::CatchingUp, why).into())
     }
 
     /// By whoever serves the ledger's API.
     async fn served_inclusion(&self, key: Key) -> Result<Option<Inclusion>, Error> {
-        let mut ledger = self.network.ledger();
+        let request = v1::LookupRequest::from(key);
         let response =
-            match answer(LEDGER_TIMEOUT, ledger.lookup(v1::LookupRequest::from(key))).await {
-                Err(error) if error.code() == Some(Code::NotFound) => return Ok(None),
-                response => response?,
-            };
+            self.call_ledger(request, |mut it, request| async move { it.lookup(request).await });
+        let response = match response.await {
+            Err(error) if error.code() == Some(Code::NotFound) => return Ok(None),
+            response => response?,
+        };
         let inclusion = match response.proof.ok_or(Error::UNRELATED_PROOF)? {
             Proof::SettlementProof(bytes) => Inclusion::Settled(Codec::from_bytes(bytes)?),
             Proof::ForcedProof(bytes) => Inclusion::SettledAhead(Codec::from_bytes(bytes)?),

@@ -66,7 +66,9 @@ impl Client {
             return Ok(Forced::Accepted(unsigned_receipt(*transaction.id(), slot)));
         }
         let request = v1::ForceRequest { transaction: transaction.bytes().clone() };
-        let response = answer(LEDGER_TIMEOUT, self.network.ledger().force(request)).await?;
+        let response = self
+            .call_ledger(request, |mut it, request| async move { it.force(request).await })
+            .await?;
         let (id, forced) = match response.outcome.ok_or(Error::UNRELATED_PROOF)? {
             force_response::Outcome::Receipt(bytes) => {
                 let receipt = ForcedReceipt::from_bytes(bytes)?;
@@ -83,6 +85,27 @@ impl Client {
         if id == *transaction.id() { Ok(forced) } else { Err(Error::UNRELATED_PROOF) }
     }
 
+    /// Calls the ledger. If it is not at its address, and the members know a newer one, calls it there.
+    pub(crate) async fn call_ledger<
+        R: Clone,
+        T,
+        F: Future<Output = tonic::Result<tonic::Response<T>>>,
+    >(
+        &self,
+        request: R,
+        call: impl Fn(LedgerClient<Channel>, R) -> F,
+    ) -> Result<T, Error> {
+        let roster = self.network.roster();
+        let first = answer(LEDGER_TIMEOUT, call(roster.ledger(), request.clone())).await;
+        let code = first.as_ref().err().and_then(Error::code);
+        if matches!(code, Some(Code::Unreachable | Code::UnknownPath))
+            && self.network.has_ledger_left(&roster.ledger_url).await
+        {
+            return answer(LEDGER_TIMEOUT, call(self.network.ledger(), request)).await;
+        }
+        first
+    }
+
     /// Learns of the epoch of a header that the ledger has shown.
     pub(crate) async fn catch_up_with_ledger(&self, header: &Header) -> Result<(), Error> {
         self.network.catch_up(header.epoch, self.network.roster().ledger_channel.clone()).await
@@ -90,7 +113,10 @@ impl Client {
 
     /// Asks the ledger for its status.
     pub async fn ledger_status(&self) -> Result<LedgerStatus, Error> {
-        self.status_of(self.network.ledger()).await
+        let request = v1::LedgerStatusRequest {};
+        let status =
+            self.call_ledger(request, |mut it, request| async move { it.status(request).await });
+        self.verified_ledger_status(status.await?).await
     }
 
     /// The ledger's newest round. The stand-in is asked on a connection of its own, which is then
@@ -102,12 +128,16 @@ impl Client {
         let url = self.network.roster().ledger_url.clone();
         // For `https`, this reads the system's roots from disk.
         let ledger = off_thread(move || larkspur_api::ledger_client(&url)).await;
-        let ledger = ledger.map_err(|error| Refusal::new(Code::Unreachable, error.to_string()))?;
-        Ok(self.status_of(ledger).await?.final_round)
+        let mut ledger =
+            ledger.map_err(|error| Refusal::new(Code::Unreachable, error.to_string()))?;
+        let status = answer(LEDGER_TIMEOUT, ledger.status(v1::LedgerStatusRequest {})).await?;
+        Ok(self.verified_ledger_status(status).await?.final_round)
     }
 
-    async fn status_of(&self, mut ledger: LedgerClient<Channel>) -> Result<LedgerStatus, Error> {
-        let status = answer(LEDGER_TIMEOUT, ledger.status(v1::LedgerStatusRequest {})).await?;
+    async fn verified_ledger_status(
+        &self,
+        status: v1::LedgerStatus,
+    ) -> Result<LedgerStatus, Error> {
         Ok(LedgerStatus {
             posted_height: Height(status.posted_height),
             final_round: self.verified_round(status.final_round).await?,
@@ -183,7 +213,10 @@ impl Client {
         let request = v1::RoundsRequest { from_round: round.0 };
         let mut call = match call {
             Some(call) => call,
-            None => answer(LEDGER_TIMEOUT, self.network.ledger().rounds(request)).await?,
+            None => {
+                self.call_ledger(request, |mut it, request| async move { it.rounds(request).await })
+                    .await?
+            }
         };
         let bytes = call.message().await?.ok_or_else(Error::stream_ended)?.inbox;
         let inbox = off_thread(|| Inbox::from_bytes(bytes)).await?;

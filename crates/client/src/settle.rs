@@ -8,7 +8,7 @@ use larkspur_proof::{
     FinalRound, Header, Height, Preconfirmation, SettlementProof, codec::Codec, merkle::Path,
 };
 
-use crate::{Client, Error, error::answer, ledger::LEDGER_TIMEOUT};
+use crate::{Client, Error};
 
 impl Client {
     /// The verified settlement proof of each pre-confirmation, or `None` if it is not settled yet.
@@ -76,12 +76,13 @@ impl Client {
         &self,
         heights: Vec<u64>,
     ) -> Result<Option<(FinalRound, Vec<Path>)>, Error> {
-        let (mut ledger, asked) = (self.network.ledger(), heights.len());
+        let (asked, request) = (heights.len(), v1::SettleRequest { heights });
         let response =
-            match answer(LEDGER_TIMEOUT, ledger.settle(v1::SettleRequest { heights })).await {
-                Err(error) if error.code() == Some(Code::NotFound) => return Ok(None),
-                response => response?,
-            };
+            self.call_ledger(request, |mut it, request| async move { it.settle(request).await });
+        let response = match response.await {
+            Err(error) if error.code() == Some(Code::NotFound) => return Ok(None),
+            response => response?,
+        };
         let round = self.verified_round(response.final_round).await?;
         let round = round.filter(|_| (1..=asked).contains(&response.header_paths.len()));
         let round = round.ok_or(Error::UNRELATED_PROOF)?;

@@ -13,7 +13,7 @@ use larkspur_proof::{CertifiedHeader, Digest, FinalRound, Header, Height, codec:
 use tonic::Streaming;
 
 use super::settlement::settled_elsewhere;
-use crate::{Client, Error, error::answer, ledger::LEDGER_TIMEOUT};
+use crate::{Client, Error};
 
 /// How many batches of a backlog the first proof covers. It is small, so that they come soon.
 const FIRST_SPAN: u64 = 256;
@@ -110,8 +110,11 @@ pub enum Next {
 
 impl Headers {
     pub async fn open(client: &Client, from: Option<From>) -> Result<Self, Error> {
-        let mut ledger = client.network.ledger();
-        answer(LEDGER_TIMEOUT, ledger.follow(FollowRequest::of(from, true))).await.map(Self)
+        let request = FollowRequest::of(from, true);
+        client
+            .call_ledger(request, |mut it, request| async move { it.follow(request).await })
+            .await
+            .map(Self)
     }
 
     pub async fn next(&mut self) -> Result<Next, Error> {

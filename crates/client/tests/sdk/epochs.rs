@@ -354,3 +354,30 @@ async fn a_ledger_that_fails_after_showing_a_later_epoch_has_shown_no_false_proo
     let failure = client.ledger_inclusion(Key::Id(paid.id)).await.unwrap_err();
     assert_eq!(failure.code(), Some(Code::Unreachable), "{failure}");
 }
+
+#[tokio::test]
+async fn a_ledger_that_has_moved_is_found_through_the_members() {
+    let ((at_member, member_url), (at_ledger, new_url)) = (listen().await, listen().await);
+    let mut first = Fixture::new(4);
+    let mut file = first.committee.file().clone();
+    file.ledger.url = listen().await.1;
+    file.members.iter_mut().for_each(|it| it.url = member_url.clone());
+    first.committee = Arc::new(larkspur_proof::Committee::new(file).unwrap());
+    let next = first.successor(10..14, |file| {
+        file.ledger.url = new_url.clone();
+        file.members.iter_mut().for_each(|it| it.url = member_url.clone());
+    });
+    let mut known = Committees::from(first.committee.clone());
+    known.learn(&ClosingProof::of(&first.log().close(Chain::START_MS, &next)).unwrap()).unwrap();
+    let (known, ledger) = (Arc::new(Mutex::new(known)), Ledger::new(&first));
+    let paid = first.transaction(0, Chain::START_MS + 200_000);
+    let held = ledger.chain.certify(std::slice::from_ref(&paid));
+    serve(at_member, Routes::default(), &known);
+    serve(at_ledger, Routes::new(LedgerServer::new(ledger)), &known);
+
+    let client = || Client::new(first.committee.clone(), Options::default()).unwrap();
+    client().force(&paid).await.unwrap();
+    client().ledger_status().await.unwrap();
+    assert!(matches!(client().fate(&paid).await, Ok(larkspur_client::Fate::Settled(_))));
+    assert!(client().settle(&held).await.unwrap()[0].is_some());
+}

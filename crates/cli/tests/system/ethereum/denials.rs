@@ -5,10 +5,15 @@ use std::{
     time::{Duration, UNIX_EPOCH},
 };
 
-use larkspur_client::{Client, Code, EthereumNode, Key, Options};
+use http_body_util::{BodyExt, Full};
+use larkspur_api::v1::{Standing, standing::Proof};
+use larkspur_client::{Client, Code, EthereumNode, Fate, Key, Options};
 use larkspur_ethereum::Ethereum;
 use larkspur_follower::{Config, Follower};
-use larkspur_proof::{Committee, Position, Round, TransactionDraft, Via};
+use larkspur_proof::{
+    Committee, FinalRound, ForcedReceipt, Position, Round, TransactionDraft, Via, codec::Codec,
+};
+use prost::Message;
 use tokio::net::TcpListener;
 
 use super::{
@@ -53,6 +58,44 @@ async fn a_void_slot_is_not_given_for_a_settled_payment_while_the_follower_is_do
     stage.cluster.kill_ledger().await;
     let found = stage.client.ledger_inclusion(Key::Id(paid.id)).await;
     assert_eq!(found.map_err(|it| it.code()), Err(Some(Code::Unreachable)));
+}
+
+/// The URL of a server that answers every call with this proof.
+async fn always_answering(proof: Proof) -> String {
+    let message = Standing { proof: Some(proof) }.encode_to_vec();
+    let frame = [&[0][..], &(message.len() as u32).to_be_bytes(), &message].concat();
+    let router = axum::Router::new().fallback(move || async move {
+        let mut trailers = axum::http::HeaderMap::new();
+        trailers.insert("grpc-status", 0.into());
+        let body = Full::<axum::body::Bytes>::from(frame);
+        let body = body.with_trailers(std::future::ready(Some(Ok(trailers))));
+        ([("content-type", "application/grpc")], axum::body::Body::new(body))
+    });
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let forever = std::future::pending();
+    tokio::spawn(larkspur_api::server::serve(listener, router, Default::default(), forever));
+    url
+}
+
+#[tokio::test]
+async fn a_lying_follower_cannot_withhold_a_forced_proof() {
+    let (_seats, bare) = (seats(1).await, Bare::deploy().await);
+    let expiry_ms = (UNIX_EPOCH.elapsed().unwrap() + Duration::from_secs(200)).as_millis() as u64;
+    let (exit, committee) = (bare.first.transaction(0, expiry_ms), &bare.first.committee);
+    let position = within("a slot is final", bare.node.force(exit.clone())).await.unwrap();
+    within("its round is final", bare.node.close(position.round)).await.unwrap();
+    let receipt = ForcedReceipt { id: *exit.id(), position, signature: FinalRound::NO_SIGNATURE };
+    for lie in [Proof::Receipt(receipt.to_bytes().into()), Proof::ForcedProof("junk".into())] {
+        let options = Options {
+            ledger_url: Some(always_answering(lie).await),
+            member_urls: committee.ids().map(|id| (id, NOBODY.into())).collect(),
+            ethereum: Some(Arc::new(Ethereum::new(&bare.chain.url(), committee.clone()).unwrap())),
+            ..Options::default()
+        };
+        let fate = Client::new(committee.clone(), options).unwrap().fate(&exit).await;
+        assert!(matches!(&fate, Ok(Fate::Settled(it)) if it.position() == position), "{fate:?}");
+    }
 }
 
 /// Runs a follower on `node` during `story`, which gets a client of its settlement port.
