@@ -7,7 +7,7 @@ import threading
 import pytest
 from conftest import ROOT
 
-from larkspur import Client, Committee, Dead, Options, Refusal, SenderKey
+from larkspur import Client, Committee, Dead, NotYetKnown, Options, Refusal, SenderKey
 from larkspur._ethereum import EthereumNode
 
 VECTORS = json.loads((ROOT / "docs/spec/ethereum-vectors.json").read_text())
@@ -56,3 +56,21 @@ async def test_a_node_that_hangs_leaves_the_programs_threads_free(
     finally:
         answers.set()
         await calls
+
+
+async def test_a_ledger_only_transaction_that_was_not_forced_has_a_fate_with_no_follower(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    def post(_: EthereumNode, body: str) -> bytes:
+        call = NO_SLOT if "0xa73dd29d" in body else NEWEST_ROUND
+        others = {"eth_chainId": hex(31337), "eth_getBlockByNumber": {"hash": "0x01"}}
+        return json.dumps({"result": others.get(json.loads(body)["method"], call)}).encode()
+
+    monkeypatch.setattr(EthereumNode, "_post", post)
+    nobody = "http://127.0.0.1:0"
+    members = dict.fromkeys(range(len(COMMITTEE.members)), nobody)
+    options = Options(ethereum_url=nobody, ledger_url=nobody, member_urls=members)
+    async with Client(COMMITTEE, options) as client:
+        for expiry_ms, fate in [(1, Dead), (1 << 50, NotYetKnown)]:
+            exit_ = SenderKey.generate().sign(COMMITTEE, b"", ledger_only=True, expiry_ms=expiry_ms)
+            assert isinstance(await client.fate(exit_), fate)

@@ -57,12 +57,12 @@ class Story:
     proof: Preconfirmation
 
 
-def story(urls: list[str]) -> Story:
+def story(urls: list[str], later_ledger_url: str | None = None) -> Story:
     """`urls` has the ledger's, and then that of each epoch's members."""
 
     def moved(file: Any) -> bytes:
         members = [each | {"url": urls[file["epoch"]]} for each in file["members"]]
-        ledger = file["ledger"] | {"url": urls[0]}
+        ledger = file["ledger"] | {"url": (file["epoch"] > 1 and later_ledger_url) or urls[0]}
         return json.dumps(file | {"members": members, "ledger": ledger}).encode()
 
     batches, closings, parent, opened_by = {}, [], bytes(32), bytes(32)
@@ -223,3 +223,19 @@ async def test_a_false_ledgers_answer_does_not_keep_a_client_from_the_true_one(
     await catch_up.close()
     assert calls
     assert fooled.rivals, "the true ledger was not asked again"
+
+
+async def test_a_ledger_that_has_moved_is_found_through_the_members() -> None:
+    server = grpc.aio.server()
+    url = f"http://127.0.0.1:{server.add_insecure_port('127.0.0.1:0')}"
+    world = story(["http://127.0.0.1:0", url, url, url], later_ledger_url=url)
+    posted = ledger_pb2.Standing(preconfirmation=world.proof.encoded)
+    for name, methods in {"Ledger": looks_up(posted), "Epochs": gives(world.closings)}.items():
+        handler = grpc.method_handlers_generic_handler(f"larkspur.v1.{name}", methods)
+        server.add_generic_rpc_handlers([handler])
+    await server.start()
+    try:
+        async with Client(world.pinned) as client:
+            assert await client.inclusion(world.proof.id) == world.proof
+    finally:
+        await server.stop(None)

@@ -98,6 +98,8 @@ export interface LedgerOptions {
    * only a ledger-only transaction is ever found dead.
    */
   isOwnFollower?: boolean;
+  /** @internal */
+  memberUrls?: readonly string[];
 }
 
 /** Talks to the base ledger. Calls are tried again until their timeout, then throw a `Refusal`. */
@@ -113,10 +115,18 @@ export class Ledger {
   constructor(
     trusted: Trusted,
     url?: string,
-    { ethereumUrl, isOwnFollower = false }: LedgerOptions = {},
+    { ethereumUrl, isOwnFollower = false, memberUrls }: LedgerOptions = {},
   ) {
     this.committees = Committees.from(trusted);
-    this.#server = new Members(this.committees, ({ ledger }) => [url ?? ledger.url], POLL_MS);
+    const members = () => memberUrls ?? this.committee.members.map((member) => member.url);
+    // It may have moved, and then only the members can say where to.
+    const search = () => url ?? this.#epochs.suspectAChange(members());
+    this.#server = new Members(
+      this.committees,
+      ({ ledger }) => [url ?? ledger.url],
+      POLL_MS,
+      search,
+    );
     this.#epochs = new Epochs(this.committees, url);
     this.#node = EthereumNode.of(this.committees, ethereumUrl);
     this.#isOwnFollower = isOwnFollower && url !== undefined;
@@ -311,7 +321,7 @@ export class Ledger {
   }
 
   /**
-   * Says whether a replacement may be signed: only after `dead`. It asks no member. It takes the
+   * Says whether a replacement may be signed: only after `dead`. It needs no member. It takes the
    * whole transaction, because a mistyped id would be dead too.
    */
   async fate(transaction: Transaction, options: CallOptions = {}): Promise<Fate> {
@@ -325,18 +335,31 @@ export class Ledger {
       throw error instanceof ProofError ? new Refusal(error.code, error.message) : error;
     }
     const [{ id }, node] = [transaction, this.#node];
+    const deadBy = (round: FinalRound): Fate => ({
+      status: "dead",
+      proof: { id, transaction, round, bytes: new Uint8Array() },
+    });
+    const isUnforced = (node: EthereumNode, { round }: FinalRound) =>
+      this.#insist(options, (signal) => node.showsUnforced(id, round, signal));
+    if (node && transaction.ledgerOnly) {
+      // Only a forced slot can give it a position, so the contract knows all (U6).
+      const newest = await this.#insist(options, (signal) => node.newest(signal));
+      if (!newest) return { status: "unknown" };
+      if (await isUnforced(node, newest)) {
+        return decides(newest, transaction) ? deadBy(newest) : { status: "unknown" };
+      }
+    }
     // Asked first, so that the look-up sees at least what this round settled.
-    const round = node && (await this.#decidingRound(node, transaction, options));
+    const restsOnFollower = node && this.#isOwnFollower && !transaction.ledgerOnly;
+    const round = restsOnFollower && (await this.finalRound(options));
     const status = await this.inclusion(id, options);
     if (status) {
       const final = status.stage === "settled" || status.stage === "settled_ahead";
       return final ? { status: "settled", inclusion: status } : { status: "unknown" };
     }
     if (node) {
-      const isDead =
-        round && (await this.#insist(options, (it) => node.showsUnforced(id, round.round, it)));
-      if (!isDead) return { status: "unknown" };
-      return { status: "dead", proof: { id, transaction, round, bytes: new Uint8Array() } };
+      const isDead = round && decides(round, transaction) && (await isUnforced(node, round));
+      return isDead ? deadBy(round) : { status: "unknown" };
     }
     const answer = await this.#call("not_found", options, async (url, signal): Promise<Fate> => {
       const body = await readJson(await open(url, "/v1/absences", signal, transaction));
@@ -380,15 +403,6 @@ export class Ledger {
   async #verifiedRound(bytes: Uint8Array, signal: AbortSignal): Promise<FinalRound> {
     const digest = await this.#node?.digest(claimedRound(bytes, false), signal);
     return verifyFinalRound(this.committee, bytes, digest);
-  }
-
-  /** On Ethereum, the round by which the transaction is dead if nothing is found of it (U6). */
-  async #decidingRound(node: EthereumNode, transaction: Transaction, options: CallOptions) {
-    if (!transaction.ledgerOnly && !this.#isOwnFollower) return undefined;
-    const round = transaction.ledgerOnly
-      ? await this.#insist(options, (signal) => node.newest(signal))
-      : await this.finalRound(options);
-    return round && decides(round, transaction) ? round : undefined;
   }
 
   async #insist<T>(options: CallOptions, request: (signal: AbortSignal) => Promise<T>): Promise<T> {

@@ -283,8 +283,7 @@ export class Wallet {
   }
 
   async #send(transaction: Transaction, isForced: boolean, call: Call, signal: AbortSignal) {
-    if (isForced)
-      return void (await this.#ledger.force(transaction, { signal, timeoutMs: Infinity }));
+    if (isForced) return void (await this.#force(transaction, call, signal));
     for (; !signal.aborted; await sleep(PAUSE_MS, signal)) {
       // Shorter than the call's own limit, so that the members' reason is known when that ends.
       const options = { signal, timeoutMs: DEFAULT_TIMEOUT_MS / 3 };
@@ -298,6 +297,17 @@ export class Wallet {
       if (isFinal(outcome.refusal)) throw outcome.refusal;
     }
     return undefined;
+  }
+
+  async #force(transaction: Transaction, call: Call, signal: AbortSignal): Promise<void> {
+    for (; !signal.aborted; await sleep(PAUSE_MS, signal)) {
+      try {
+        return void (await this.#ledger.force(transaction, { signal, timeoutMs: Infinity }));
+      } catch (error) {
+        if (!(error instanceof Refusal) || isFinal(error)) throw error;
+        call.refusal = error;
+      }
+    }
   }
 
   async #fate(transaction: Transaction, afterMs: number, signal: AbortSignal) {
@@ -327,8 +337,8 @@ function proofName(attempt: string, copy: number): string {
   return copy === 0 ? `${attempt}.proof` : `${attempt}.${copy}.proof`;
 }
 
-function ledgerOf({ committees, options: { ledgerUrl, ethereumUrl } }: Client): Ledger {
-  return new Ledger(committees, ledgerUrl, { ethereumUrl });
+function ledgerOf({ committees, options: { ledgerUrl, ethereumUrl, memberUrls } }: Client): Ledger {
+  return new Ledger(committees, ledgerUrl, { ethereumUrl, memberUrls });
 }
 
 /** Hexadecimal, so that no key can name another directory, and no two differ only in case. */

@@ -29,11 +29,11 @@ function signature(epoch, digest) {
 }
 
 /** `urlOf` gives every member's URL in an epoch. Heights 3 and 6 close the first two. */
-export function story(ledgerUrl, urlOf) {
+export function story(ledgerUrl, urlOf, laterLedgerUrl = ledgerUrl) {
   const moved = (file) =>
     JSON.stringify({
       ...file,
-      ledger: { ...file.ledger, url: ledgerUrl },
+      ledger: { ...file.ledger, url: file.epoch === 1 ? ledgerUrl : laterLedgerUrl },
       members: file.members.map((member, seat) => ({ ...member, url: urlOf(file.epoch, seat) })),
     });
   const [batches, closings] = [[], []];

@@ -37,3 +37,18 @@ for (const short of ["0x", "", "0x00", `0x${word(0)}`]) {
     assert.deepEqual(fates, ["unknown", "dead"]);
   });
 }
+
+test("a ledger-only transaction that was not forced has a fate with no follower", async (t) => {
+  const node = async (response) => {
+    const { method, params } = await json(response.req);
+    const others = { eth_chainId: "0x7a69", eth_getBlockByNumber: { hash: "0x01" } };
+    const isForSlot = params[0]?.data?.startsWith("0xa73dd29d");
+    const call = isForSlot ? `0x${word(0)}${word(0)}` : newestRound;
+    answers({ result: others[method] ?? call })(response);
+  };
+  const { urls } = await serve(t, refuses("unreachable"), node);
+  const ledger = new Ledger(committee, urls[0], { ethereumUrl: urls[1] });
+  const exit = (expiryMs) => new Sender().sign(committee, "exit", { ledgerOnly: true, expiryMs });
+  assert.equal((await ledger.fate(exit(1n))).status, "dead");
+  assert.equal((await ledger.fate(exit(1n << 50n))).status, "unknown");
+});

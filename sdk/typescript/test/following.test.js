@@ -144,3 +144,17 @@ test("a false ledger's answer does not keep a client from the true one", async (
   }
   assert.throws(() => epochs.throwIfStopped(), ForkError);
 });
+
+test("a ledger that has moved is found through the members", async (t) => {
+  const member = (response, url) => {
+    const page = world.closings.slice(url.searchParams.get("after") - 1);
+    answers({ closing_proofs: base64(Buffer.concat(page)) })(response);
+  };
+  const moved = (response) =>
+    answers({ stage: "posted", proof: base64(world.preconfirmation) })(response);
+  const { urls } = await serve(t, (response) => response.destroy(), member, moved);
+  const world = story(urls[0], (_, seat) => `${urls[1]}/${seat}`, urls[2]);
+  const all = new Committees(world.pinned, Buffer.concat(world.closings));
+  const { id } = verifyPreconfirmation(all, world.preconfirmation);
+  assert.equal((await new Ledger(world.pinned).inclusion(id)).stage, "posted");
+});

@@ -354,3 +354,13 @@ test("a forced proof gives only a bound on a payment that members may sequence",
   assert.equal(`${sale.position}`, `${slot} or earlier`);
   assert.equal(JSON.parse(JSON.stringify(sale)).position, `${slot} or earlier`);
 });
+
+test("a wallet forces again after inbox_full", async () => {
+  const [crowded, refusals] = [new Ledger(committee), ["inbox_full", "inbox_full"]];
+  crowded.force = async (...call) => {
+    if (refusals.length > 0) throw new Refusal(refusals.pop(), "The round has no room.");
+    return ledger.force(...call);
+  };
+  const wallet = new Wallet(client, sender, join(network.scratch, "full"), { ledger: crowded });
+  assert.equal((await wallet.force("k", "exit", { timeoutMs: 50_000 })).status, "paid");
+});

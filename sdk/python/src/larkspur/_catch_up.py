@@ -6,6 +6,7 @@ about their successors, or be gone.
 """
 
 import asyncio
+import time
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from typing import TypeVar
@@ -34,6 +35,8 @@ class CatchUp:
         self._ledgers = ledgers
         self._suspicions: dict[str, asyncio.Event] = {}
         self.has_asked_ledger = asyncio.Event()
+        self._searching = asyncio.Lock()
+        self._search_due = 0.0
         self._watcher = asyncio.create_task(self._watch_ledger())
 
     async def close(self) -> None:
@@ -65,6 +68,13 @@ class CatchUp:
     async def learn_from(self, source: Server) -> None:
         with suppress(Refusal):
             await self._ask(source.call, self._committees.newest.epoch)
+
+    async def search(self, members: list[Server]) -> None:
+        """A silent ledger may have moved. Asks the members, unless it just has."""
+        async with self._searching:
+            if time.monotonic() >= self._search_due:
+                await asyncio.gather(*map(self.learn_from, members))
+                self._search_due = time.monotonic() + _ASK_LEDGER_AGAIN_AFTER_S
 
     async def ask_everyone(self, members: list[Server]) -> None:
         """Asks from the pinned epoch on, since only that shows a rival of a proof that is held."""

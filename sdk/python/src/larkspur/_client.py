@@ -36,7 +36,7 @@ from ._ledger import (
 from ._members import Members, Options
 from ._newest import Newest
 from ._ordered import OrderedStream
-from ._rpc import Server, as_refusal
+from ._rpc import Response, Server, as_refusal
 from ._submit import Outcome, Submission
 from ._transaction import SenderKey, Transaction, default_lifetime_ms
 from ._verifier import Verifier
@@ -101,6 +101,21 @@ class Client:
                 known = self._ledgers.pop(url, None)
                 self._ledgers[url] = known or Server(url, "Ledger", self.options.root_certificates)
         return list(self._ledgers.values())
+
+    async def _call_ledger(
+        self, method: str, request: Any, response: type[Response], timeout_s: float
+    ) -> Response:
+        """If it is not at its address, and the members know a newer one, calls it there."""
+        ledger, members = self._ledger, self._members
+        try:
+            return await ledger.call(method, request, response, timeout_s)
+        except Refusal as refusal:
+            if self.options.ledger_url or refusal.code not in ("unreachable", "unknown_path"):
+                raise
+            await self._catch_up.search([members.servers[each] for each in members.current()])
+            if self._ledger is ledger:
+                raise
+        return await self._ledger.call(method, request, response, timeout_s)
 
     async def __aenter__(self) -> Self:
         await self._members.ready()
@@ -357,7 +372,7 @@ class Client:
         if self.committee.contract:
             raise TypeError("on Ethereum, force with a wallet or with `larkspur force`")
         request = ledger_pb2.ForceRequest(transaction=transaction.encoded)
-        response = await self._ledger.call(
+        response = await self._call_ledger(
             "Force", request, ledger_pb2.ForceResponse, self.options.deadline_s
         )
         with as_refusal():
@@ -375,7 +390,7 @@ class Client:
         """What the ledger can prove of an id or a position, if anything. Raises `Refusal`."""
         self._require_finality()
         try:
-            response = await self._ledger.call(
+            response = await self._call_ledger(
                 "Lookup", _request(key), ledger_pb2.Standing, self.options.deadline_s
             )
         except Refusal as refusal:
@@ -411,7 +426,7 @@ class Client:
     async def final_round(self) -> FinalRound | None:
         """The ledger's newest round, which holds the settled head. None before the first."""
         self._require_finality()
-        return await self._final_round(self._ledger.call)
+        return await self._final_round(self._call_ledger)
 
     async def _poll_round(self) -> FinalRound | None:
         """For feeds, which must not hold the connections that others need for forcing."""
@@ -483,7 +498,7 @@ class Client:
         self._require_finality()
         request = ledger_pb2.SettleRequest(heights=heights)
         try:
-            response = await self._ledger.call(
+            response = await self._call_ledger(
                 "Settle", request, ledger_pb2.SettleResponse, self.options.deadline_s
             )
         except Refusal as refusal:
@@ -580,7 +595,7 @@ class Client:
             call.cancel()
 
     async def fate(self, transaction: Transaction) -> Fate:
-        """Says whether a replacement may be signed: only after `Dead`. It asks no member.
+        """Says whether a replacement may be signed: only after `Dead`. It needs no member.
 
         It takes the whole transaction, because a mistyped id would be dead too. Raises `Refusal`
         if the transaction is damaged or is another network's, or if the ledger does not answer.
@@ -591,19 +606,27 @@ class Client:
             transaction.verify(self.committee)
         except Invalid as error:
             raise Refusal(error.code, "the transaction is not valid on this network") from error
-        # Asked first, so that the look-up sees at least what this round settled.
-        final = await self._deciding_round(self._node, transaction) if self._node else None
+        final = None
+        if self._node and transaction.ledger_only:
+            # Only a forced slot can give it a position, so the contract knows all (U6).
+            if not (newest := await self._node.newest()):
+                return NotYetKnown()
+            if await self._node.shows_unforced(transaction.id, newest.round):
+                return _fate_if_absent(transaction, newest)
+        elif self._node and self.options.is_own_follower and self.options.ledger_url:
+            # Asked first, so that the look-up sees at least what this round settled.
+            final = await self.final_round()
         if (proof := await self.inclusion(transaction.id)) is not None:
             if isinstance(proof, SettlementProof | ForcedProof):
                 return Settled(proof)
             return NotYetKnown()
         if self._node:
             if final and await self._node.shows_unforced(transaction.id, final.round):
-                return Dead(AbsenceProof(final, NO_SIGNATURE, transaction, b""))
+                return _fate_if_absent(transaction, final)
             return NotYetKnown()
         request = ledger_pb2.AbsenceRequest(transaction=transaction.encoded)
         try:
-            response = await self._ledger.call(
+            response = await self._call_ledger(
                 "ProveAbsence", request, ledger_pb2.AbsenceResponse, self.options.deadline_s
             )
         except Refusal as refusal:
@@ -620,13 +643,6 @@ class Client:
             require(absence.id == transaction.id, "mismatch", "it proves something else")
         return Dead(absence)
 
-    async def _deciding_round(self, node: EthereumNode, tx: Transaction) -> FinalRound | None:
-        """On Ethereum, the round by which the transaction is dead if nothing is found (U6)."""
-        if not (tx.ledger_only or (self.options.is_own_follower and self.options.ledger_url)):
-            return None
-        final = await (node.newest() if tx.ledger_only else self.final_round())
-        return final if final and final.decides(tx) else None
-
     async def wait_fate(self, transaction: Transaction) -> Settled | Dead:
         """Waits, without limit, until the fate is known: up to two rounds after the expiry."""
 
@@ -635,6 +651,13 @@ class Client:
             return None if isinstance(fate, NotYetKnown) else fate
 
         return await _poll(known)
+
+
+def _fate_if_absent(transaction: Transaction, final: FinalRound) -> Fate:
+    """On Ethereum, for a transaction that has no position and no slot as of this round."""
+    if not final.decides(transaction):
+        return NotYetKnown()
+    return Dead(AbsenceProof(final, NO_SIGNATURE, transaction, b""))
 
 
 async def _poll(ask: Callable[[], Awaitable[T | None]]) -> T:
