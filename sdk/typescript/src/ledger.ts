@@ -87,7 +87,7 @@ export type Fate =
   /** Not yet: it may still settle. Send the same bytes again, or ask later. */
   | { readonly status: "unknown" };
 
-/** For a network that settles on Ethereum. */
+/** The first two are for a network that settles on Ethereum. */
 export interface LedgerOptions {
   /** A JSON-RPC node that you trust to say what is final. Without it, calls throw `needs_chain`. */
   ethereumUrl?: string;
@@ -98,7 +98,7 @@ export interface LedgerOptions {
    * only a ledger-only transaction is ever found dead.
    */
   isOwnFollower?: boolean;
-  /** @internal */
+  /** Whom to ask where a ledger that does not answer has moved to. By default, every member. */
   memberUrls?: readonly string[];
 }
 
