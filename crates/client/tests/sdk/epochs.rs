@@ -381,3 +381,14 @@ async fn a_ledger_that_has_moved_is_found_through_the_members() {
     assert!(matches!(client().fate(&paid).await, Ok(larkspur_client::Fate::Settled(_))));
     assert!(client().settle(&held).await.unwrap()[0].is_some());
 }
+
+#[tokio::test]
+#[should_panic(expected = "a true proof is called false")]
+async fn known_issue_one_server_that_is_behind_makes_a_true_proof_false() {
+    let mut network = Network::new(Behaviour::Honest).await;
+    network.hand_over(4, &[]).await;
+    network.switch_off(1).await;
+    let paid = network.chain.certify(&[network.transaction(0)]).remove(0);
+    let verified = network.client(Options::default()).check(&paid).await;
+    assert!(!matches!(verified, Err(Error::FalseProof(_))), "a true proof is called false");
+}
