@@ -11,6 +11,7 @@ import {
 
 import { byId, element, reason, whole } from "./page.js";
 import { ofInclusion, ofPreconfirmation, type Result, showResult } from "./result.js";
+import { SERVER_URL } from "./status.js";
 
 const TIMEOUT_MS = 5_000;
 const EXTENSIONS = { accepted: "lkfr", posted: "lkpc", settled_ahead: "lkfp", settled: "lksp" };
@@ -27,7 +28,7 @@ export class Lookup {
     readonly client: Client,
     readonly signal: AbortSignal,
   ) {
-    this.#ledger = new Ledger(client.committees);
+    this.#ledger = new Ledger(client.committees, undefined, { memberUrls: [SERVER_URL] });
     byId("found").replaceChildren();
     byId("try").onclick = () => this.#await(this.#sendTest());
     byId("lookup").onsubmit = (event) => {
