@@ -3,7 +3,7 @@
 use larkspur_proof::MemberSet;
 use larkspur_sim::{
     Campaign, Change, ClosingAttack, Damage, Fault, Kind, LastWrite, Options, Outcome, Path,
-    Scenario, Step, run,
+    Promise, Scenario, Step, run,
 };
 
 const FOUNDERS: [u8; 4] = [0, 1, 2, 3];
@@ -239,4 +239,21 @@ fn a_joiner_that_first_starts_long_after_its_epoch_began_skips_none_of_that_epoc
         let midway_starts = outcome.coverage.count(Path::MidwayStart);
         assert_eq!((midway_starts, outcome.epochs.skipped_own_epoch), (1, skipped), "{fault:?}");
     }
+}
+
+/// Every clock is 20 minutes fast for 4 s. Members doubt that (T5), but each epoch's replica begins afresh.
+#[test]
+#[should_panic(expected = "log time has followed the jump")]
+fn known_issue_log_time_follows_a_short_jump_of_the_clocks_at_a_change() {
+    let follows = |change_ms| {
+        let mut scenario = changing(0, [Change::to(0..4, change_ms)]);
+        scenario.healed_ms = 9_000;
+        let scenario = scenario.with(2_000, 4_000, &FOUNDERS, Fault::WrongClock(1_200_000));
+        let outcome = run(&scenario, Options { only: vec![Promise::Unique], trace: false });
+        assert_eq!(outcome.epochs.closed, 1);
+        let times_ms = || outcome.published.values().map(|it| it.header.log_time_ms);
+        times_ms().max().unwrap() - times_ms().min().unwrap() > 1_000_000
+    };
+    assert!(!follows(7_000));
+    assert!(!follows(4_000), "log time has followed the jump");
 }

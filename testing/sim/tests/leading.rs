@@ -1,7 +1,9 @@
 //! Stories of leaders and time: rules E2 to E4, T4 and T5.
 
 use larkspur_proof::{MemberId, MemberSet};
-use larkspur_sim::{Attack, Fault, Kind, Options, Outcome, Path, Scenario, Traffic, run};
+use larkspur_sim::{
+    Attack, Fault, Kind, LastWrite, Options, Outcome, Path, Promise, Scenario, Traffic, run,
+};
 
 /// Enough load that a leader always has something to propose.
 fn busy(seed: u64, size: usize) -> Scenario {
@@ -120,4 +122,25 @@ fn attackers_move_no_right_clock_and_do_not_keep_a_wrong_one_from_being_overrule
         assert_eq!(played(&scenario).coverage.count(Path::ClockOverruled), 1);
         assert_eq!(failed_views(&scenario), 0);
     }
+}
+
+/// Operators mark no start as a network's first, so that one uses up the member's handover (E6).
+/// Here a crash before the first block stands for such a start.
+#[test]
+#[should_panic(expected = "it abstains until the term ends")]
+fn known_issue_a_members_first_restart_waits_a_term_to_vote() {
+    let hands_over = |unmarked: &[u8]| {
+        let (mut scenario, restart) = (Scenario::calm(0, 4), Fault::Crash(LastWrite::Kept));
+        (scenario.tuning.term_ms, scenario.healed_ms) = (10_000, 8_000);
+        let leaders = scenario.leaders(1..=3);
+        let member = (0..4).find(|it| !leaders.contains(it)).unwrap();
+        let scenario = scenario.with(1, 1, unmarked, restart).with(4_000, 50, &[member], restart);
+        let outcome = run(&scenario, Options { only: vec![Promise::Progress], trace: false });
+        let headers = || outcome.published.values().map(|it| &it.header);
+        let began_ms = headers().next().unwrap().log_time_ms;
+        let view_at = |ms| headers().find(|it| it.log_time_ms >= began_ms + ms).unwrap().view;
+        view_at(7_000) > view_at(3_000)
+    };
+    assert!(hands_over(&[]));
+    assert!(hands_over(&[0, 1, 2, 3]), "it abstains until the term ends");
 }

@@ -2,6 +2,7 @@
 
 mod cold;
 mod epochs;
+mod known_issues;
 mod layout;
 mod pruning;
 mod reading;

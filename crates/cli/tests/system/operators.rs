@@ -507,3 +507,31 @@ async fn at_the_end_of_an_epoch_each_member_becomes_the_binary_that_speaks_the_n
     stage.prove_that_it_signs(sleeper).await;
     stage.finish().await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the plan was carried out")]
+async fn known_issue_a_plan_may_name_a_ledger_url_at_which_nothing_answers() {
+    let stage = Stage::start(committee_of(4)).await;
+    let (dir, nobody) = (stage.cluster.layout().dir(), TcpSocket::new_v4().unwrap());
+    nobody.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let digest = plan(dir, &format!("--ledger-url http://{}", nobody.local_addr().unwrap())).await;
+    for operator in FOUNDERS {
+        larkspur(dir, &signing(operator, &digest)).await;
+    }
+    assert_ne!(larkspur(dir, "epoch submit plan.lkpl").await.0, 0, "the plan was carried out");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "a spare that is short of disk says standby")]
+async fn known_issue_a_spare_that_is_short_of_disk_does_not_say_so() {
+    let stage = Stage::start(committee_of(4)).await;
+    let mut spare = Joiner::set_up(&stage, "spare").await;
+    spare.configure(|config| config.min_free_disk_mib = 1 << 30);
+    let _spare = spare.start();
+    until("it says that its disk is full", async || {
+        let answer = http_get(spare.config.admin_listen, "/readyz").await.unwrap_or_default();
+        assert!(!answer.contains("standby"), "a spare that is short of disk says standby");
+        answer.contains("disk_full")
+    })
+    .await;
+}

@@ -1,4 +1,6 @@
-use larkspur_proof::{MemberId, fixtures::Fixture};
+use std::time::Duration;
+
+use larkspur_proof::{Digest, MemberId, MemberSet, fixtures::Fixture};
 use larkspur_store::Store;
 use tempfile::TempDir;
 use tokio::{net::TcpListener, runtime::Handle};
@@ -63,4 +65,45 @@ fn known_issue_a_byzantine_leader_can_hand_over_to_joiners_without_safety_states
     let fixture = Fixture::new(4);
     let verdict = plan(&fixture, &[0; 4]).verify(&fixture.committee, 0);
     assert!(verdict.is_err(), "voters would accept it");
+}
+
+/// A joiner has only accepted the plan, as it is submitted to the current members alone. If its
+/// source freezes at the close, the next quorum waits until its usual patience has run out.
+#[tokio::test]
+#[should_panic(expected = "a joiner does not ask for the closing proof")]
+async fn known_issue_a_joiner_is_slow_to_learn_that_the_epoch_has_closed() {
+    let asks_again = async |is_submitted| {
+        let (mut file, dir) = (Fixture::new(4).committee.file().clone(), tempfile::tempdir());
+        file.members.iter_mut().for_each(|member| member.url = "no URL".into());
+        let (pinned, dir) = (Arc::new(Committee::new(file).unwrap()), dir.unwrap());
+        let store = Store::open(dir.path(), pinned.clone(), Default::default()).unwrap();
+        let epochs = Arc::new(Epochs::load(pinned.clone(), store.reader).unwrap());
+        let (digest, connected) = (Digest::ZERO, MemberSet::default());
+        let plan = Some(PlanStatus { digest, expiry_ms: u64::MAX, is_submitted, connected });
+        let (_status, status) = watch::channel(Status { plan, ..Status::new(pinned, None) });
+        let ledger = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}", ledger.local_addr().unwrap());
+        let two_calls = async { (ledger.accept().await, ledger.accept().await) };
+        tokio::select! {
+            never = epochs.keep_up(url, Duration::MAX, status) => match never {},
+            calls = tokio::time::timeout(Duration::from_secs(10), two_calls) => calls.is_ok(),
+        }
+    };
+    assert!(asks_again(true).await);
+    assert!(asks_again(false).await, "a joiner does not ask for the closing proof");
+}
+
+/// A leaver needs no key, and serves no client until this call returns.
+#[tokio::test]
+#[should_panic(expected = "it waits for as long as the command hangs")]
+async fn known_issue_a_key_command_that_hangs_freezes_a_leaver() {
+    let (fixture, dir) = (Fixture::new(4), TempDir::new().unwrap());
+    let mut leaver = member(&fixture, &dir).await;
+    let (mut config, ended) =
+        (leaver.connector.settings.borrow().clone(), dir.path().join("ended"));
+    let hangs = ["sh", "-c", "sleep 15; touch \"$0\"", ended.to_str().unwrap()];
+    config.key_command = hangs.map(String::from).into();
+    leaver.connector.settings = watch::channel(config).1;
+    assert!(leaver.seat_in(&fixture.successor(4..8, |_| ()).committee).is_none());
+    assert!(!ended.exists(), "it waits for as long as the command hangs");
 }

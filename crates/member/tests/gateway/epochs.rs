@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use larkspur_api::{Code, v1::StatusRequest};
-use larkspur_proof::{ClosingProof, MemberId, MemberSet};
+use larkspur_proof::{ClosingProof, MemberId, MemberSet, TransactionDraft, Via};
 use larkspur_protocol::Load;
 
 use crate::rig::Rig;
@@ -45,4 +45,20 @@ async fn a_client_may_have_as_much_in_flight_as_the_lane_of_the_present_committe
     let refusals = Vec::from_iter(client.outcomes().await.into_iter().map(Result::err));
     let full = Some(Code::Overloaded);
     assert_eq!(refusals, [&[None; 10][..], &[full; 10], &[None; 15], &[full; 5]].concat());
+}
+
+/// A plan that it has not heard of may have raised the limit, and the payment may be confirmed.
+#[tokio::test]
+#[should_panic(expected = "it judges by a limit that may be old")]
+async fn known_issue_a_member_that_is_catching_up_says_oversized() {
+    let rig = Rig::new();
+    rig.refuse(Some(Code::CatchingUp));
+    let (network, expiry_ms) = (rig.fixture.committee.network(), rig.log_time_ms + 60_000);
+    let payload = &vec![0; 100_000];
+    let large = TransactionDraft { network, via: Via::Either, expiry_ms, salt: 0, payload };
+    let mut stream = rig.stream().await;
+    stream.send(&[large.sign(&rig.fixture.sender)]).await;
+    let outcomes = stream.outcomes().await;
+    assert_ne!(outcomes, [Err(Code::Oversized)], "it judges by a limit that may be old");
+    assert_eq!(outcomes, [Err(Code::CatchingUp)]);
 }

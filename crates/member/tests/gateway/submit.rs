@@ -319,3 +319,26 @@ async fn known_issue_a_member_says_expired_early_while_log_time_is_a_little_ahea
     })
     .await;
 }
+
+#[tokio::test]
+#[should_panic(expected = "a confirmed transaction is refused")]
+async fn known_issue_a_repeat_behind_a_full_backlog_is_refused_as_overloaded() {
+    // A lane of this committee holds about 7,000.
+    let mut rig = Rig::with(100, |_| ());
+    let confirmed = rig.transactions(1);
+    rig.certify(&confirmed);
+    rig.pass_ms(1).await;
+    rig.gateway.grant(Credit { cost: 0, room: Default::default() });
+    let (waiting, mut stream) = (rig.transactions(9_999), rig.stream().await);
+    stream.send(&[waiting, confirmed].concat()).await;
+    while stream.answered.range(9_998..).count() < 2 {
+        stream.read(stream.answered.len() + 1).await;
+    }
+    assert_eq!(stream.answered[&9_998], Err(Code::Overloaded));
+    assert_ne!(
+        stream.answered[&9_999],
+        Err(Code::Overloaded),
+        "a confirmed transaction is refused"
+    );
+    assert_eq!(stream.answered[&9_999], Ok(at(0, 0)));
+}

@@ -224,3 +224,21 @@ proptest! {
         prop_assert_eq!(evidence.verify(&fixture.committee).is_ok(), short != long[..=at]);
     }
 }
+
+/// The two headers that were signed do not conflict by themselves.
+#[test]
+#[should_panic(expected = "the evidence names nobody")]
+fn known_issue_with_a_short_lifetime_a_quorum_can_hide_behind_vouchers() {
+    let culprits = |max_lifetime_ms| {
+        let fixture = Fixture::with_lifetime(4, max_lifetime_ms);
+        let [ours, theirs] = [(0, 1), (1, 5)].map(|(salt, signed)| {
+            let mut log = fixture.log();
+            let mut batches = vec![log.append(NOW_MS, transactions(&fixture, salt..salt + 1))];
+            batches.extend((1..6).map(|ms| log.append(NOW_MS + ms, Vec::new())));
+            header(&vouched(&batches, 0, signed))
+        });
+        Evidence::new(ours, theirs).verify(&fixture.committee).unwrap().culprits.len()
+    };
+    assert_eq!(culprits(256_000), 3);
+    assert_ne!(culprits(255_000), 0, "the evidence names nobody");
+}

@@ -458,3 +458,10 @@ async fn a_check_gives_up_on_either_fault_after_its_minute() {
     assert_eq!(wait_for_ledger(22..65, 108).await.unwrap(), Height(0));
     assert!(wait_for_ledger(22..84, 84).await.is_err());
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it goes on to judge what could not settle")]
+async fn known_issue_a_check_calls_a_stalled_ledger_a_broken_promise() {
+    let waited = wait_for_ledger(0..0, u64::MAX).await;
+    assert!(waited.is_err(), "it goes on to judge what could not settle");
+}

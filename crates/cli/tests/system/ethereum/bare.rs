@@ -36,9 +36,10 @@ impl Bare {
         Self { chain, first, account, node, dir }
     }
 
-    /// Runs a poster on a log of `batches`, until a final round has this `settled_root`.
+    /// Runs a new poster on a log of `batches`, until a final round has this `settled_root`.
     pub async fn post(&self, batches: impl IntoIterator<Item = Batch>, root: Digest) {
-        let (dir, committee) = (self.dir.path(), &self.first.committee);
+        let dir = tempfile::tempdir_in(&self.dir).unwrap();
+        let (dir, committee) = (dir.path(), &self.first.committee);
         let records = batches.into_iter().flat_map(|Batch { certified, checkpoint, entries }| {
             let batch = UncertifiedBatch { header: certified.header.clone(), checkpoint, entries };
             [Record::Batch(batch, Source::Inline), Record::Certificate(certified)]

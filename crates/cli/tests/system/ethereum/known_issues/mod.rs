@@ -1,0 +1,160 @@
+//! Open bugs of forcing, posting and the named follower. `docs/known-issues.md` describes each.
+
+mod providers;
+
+use std::{
+    process::Stdio,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
+
+use larkspur_api::{Code, ledger_client, v1};
+use larkspur_chain::ChainState;
+use larkspur_client::{Client, EthereumNode, Fate, Key};
+use larkspur_ethereum::Ethereum;
+use larkspur_follower::{Config, Follower};
+use larkspur_harness::{
+    cluster::Options,
+    faults::{Action, Target},
+    layout::Setting,
+};
+use larkspur_proof::{Committee, Tc, Transaction, TransactionDraft, Via, codec::Codec};
+use tokio::{net::TcpListener, process::Command, time::timeout};
+
+use super::{
+    bare::Bare,
+    faults::{chain, settle_a_payment},
+    node::Node,
+    on_ethereum,
+};
+use crate::{
+    known_issues::PATIENCE,
+    stage::{BINARY, Stage, until, within},
+};
+
+fn living(bare: &Bare, lifetime_ms: u32) -> Transaction {
+    let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+    bare.first.transaction(0, now_ms + u64::from(lifetime_ms))
+}
+
+#[tokio::test]
+#[should_panic(expected = "a lifetime within the limit is called too long")]
+async fn known_issue_forcing_refuses_a_lifetime_that_a_plan_has_allowed() {
+    let bare @ Bare { chain, first, account, .. } = &Bare::deploy().await;
+    let limit_ms = first.committee.parameters().max_lifetime_ms;
+    let second = first.successor(0..4, |file| file.parameters.max_lifetime_ms = 3 * limit_ms);
+    let mut log = first.log();
+    bare.post([log.close(1, &second)], log.history.root()).await;
+
+    // So the contract answers at a latest block that is older than a transaction of the greatest lifetime.
+    let node = Node::of(chain).await;
+    node.revert_next_estimate("LifetimeTooLong()");
+    let user = Ethereum::new(&node.url, first.committee.clone()).unwrap();
+    let user = user.paying_from(account.clone());
+    let forced = within("it is forced", user.force(living(bare, 2 * limit_ms))).await;
+    let is_false = forced.as_ref().is_err_and(|it| it.code == Code::LifetimeTooLong);
+    assert!(!is_false, "a lifetime within the limit is called too long");
+    forced.unwrap();
+}
+
+/// A watcher posts the last batch of a committee that falls silent before the follower has that.
+#[tokio::test]
+#[should_panic(expected = "it gives no forced proof")]
+async fn known_issue_a_follower_one_batch_behind_a_silent_committee_gives_no_forced_proof() {
+    let bare @ Bare { first, node, .. } = &Bare::deploy().await;
+    let listen = async || TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (silent, api, settled) = (listen().await, listen().await, listen().await);
+    let url = |listener: &TcpListener| format!("http://{}", listener.local_addr().unwrap());
+    let (mut file, dir) = (first.committee.file().clone(), tempfile::tempdir().unwrap());
+    file.members.iter_mut().for_each(|member| member.url = url(&silent));
+    file.ledger.url = url(&settled);
+    let proofs = ledger_client(&file.ledger.url).unwrap();
+    let mut config = Config::new(Committee::new(file).unwrap().into(), dir.path().into());
+    config.ethereum = Some(Arc::new(node.clone()));
+    let follower = Follower::open(config, node).unwrap();
+
+    let force = async || {
+        let transaction = living(bare, 200_000);
+        let slot = within("it has a slot", node.force(transaction.clone())).await.unwrap();
+        within("its round is final", node.close(slot.round)).await.unwrap();
+        v1::LookupRequest::from(Key::Id(*transaction.id()))
+    };
+    let until_proved = async |request: v1::LookupRequest| {
+        until("it is proved", async || proofs.clone().lookup(request.clone()).await.is_ok()).await;
+    };
+    let story = async {
+        until_proved(force().await).await;
+        let mut log = first.log();
+        bare.post([log.append(1, Vec::new())], log.history.root()).await;
+        timeout(PATIENCE, until_proved(force().await)).await.expect("it gives no forced proof");
+    };
+    tokio::select! {
+        Err(error) = follower.serve_ledger(settled) => panic!("{error}"),
+        Err(error) = follower.run(api) => panic!("{error}"),
+        () = story => {}
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "it never finds the new committee")]
+async fn known_issue_the_named_follower_that_misses_a_change_never_finds_the_committee() {
+    let mut options = Options { replacements: 1, ..on_ethereum(1) };
+    options.settings.push(Setting::new("archives", vec!["../second"]));
+    let mut stage = Stage::start(options).await;
+    stage.cluster.kill_ledger().await;
+    // Another watcher settles and archives meanwhile.
+    let (layout, mut watch) = (stage.cluster.layout(), Command::new(BINARY));
+    watch.args("watch --committee committee.json --data other --listen 127.0.0.1:0".split(' '));
+    watch.args(["--ethereum-url", &chain(&stage).url(), "--ethereum-key"]).arg(layout.ledger_key());
+    watch.args(["--archive", "second"]).current_dir(layout.dir());
+    let mut other = watch.stdout(Stdio::null()).kill_on_drop(true).spawn().unwrap();
+    let _paying = stage.till.keep_paying();
+    stage.cluster.apply(Action::Replace, Target::All).await.unwrap();
+    stage.cluster.finish_change().await.unwrap();
+    let closing = stage.cluster.committees().last_closing().unwrap().clone();
+    stage.client.learn(closing).await.unwrap();
+    stage.cluster.switch_off_leavers().await.unwrap();
+    settle_a_payment(&stage).await;
+    other.kill().await.unwrap();
+
+    stage.cluster.apply(Action::Restart, Target::Ledger).await.unwrap();
+    let newcomer = stage.cluster.client().unwrap();
+    let epoch = async || Some(newcomer.refresh_committees().await.ok()?.newest().epoch());
+    until("the follower answers", async || epoch().await.is_some()).await;
+    let finds = until("a new client finds the committee", async || epoch().await == Some(2));
+    timeout(PATIENCE, finds).await.expect("it never finds the new committee");
+}
+
+/// Each call of `post` is a new run of a watcher, with those batches in its log.
+#[tokio::test]
+#[should_panic(expected = "it never posts again")]
+async fn known_issue_a_restarted_watcher_that_has_pruned_the_settled_batch_posts_nothing() {
+    let bare = Bare::deploy().await;
+    let (mut log, state) = (bare.first.log(), ChainState::genesis(&bare.first.committee));
+    let [first, second, third] = [1, 2, 3].map(|log_time_ms| {
+        let rest = [0_u32.to_bytes(), log.history.to_bytes(), 0_u64.to_bytes()].concat();
+        log.checkpoint = [None::<Tc>.to_bytes(), state.to_bytes(), rest].concat().into();
+        (log.append(log_time_ms, Vec::new()), log.history.root())
+    });
+    bare.post([first.0.clone()], first.1).await;
+    bare.post([first.0, second.0], second.1).await;
+    timeout(PATIENCE, bare.post([third.0], third.1)).await.expect("it never posts again");
+}
+
+#[tokio::test]
+#[should_panic(expected = "that history is pruned")]
+async fn known_issue_a_client_cannot_get_a_round_whose_events_its_node_has_dropped() {
+    let stage = Stage::start(on_ethereum(1)).await;
+    let draft = stage.client.draft(b"exit", Duration::from_secs(280));
+    let exit = TransactionDraft { via: Via::Ledger, ..draft }.sign(&stage.till.key);
+    within("it has a slot", stage.client.force(&exit)).await.unwrap();
+    let proved = stage.client.wait_settled(Key::Id(*exit.id()));
+    within("the follower proves it", proved).await.unwrap();
+
+    let (node, committee) = (Node::of(chain(&stage)).await, stage.cluster.committee().clone());
+    node.drop_events_before(u64::MAX);
+    let ethereum = Some(Arc::new(Ethereum::new(&node.url, committee.clone()).unwrap()) as _);
+    let client =
+        Client::new(committee, larkspur_client::Options { ethereum, ..Default::default() });
+    assert!(matches!(client.unwrap().fate(&exit).await.unwrap(), Fate::Settled(_)));
+}
