@@ -18,7 +18,7 @@ Not every answer of a ledger counts.
 **Tests.** These failed without the fix: `a_quorum_of_old_disks_waits_for_the_ledger_and_contradicts_nothing_settled`, `a_quorum_of_old_disks_waits_while_its_ethereum_node_is_behind`,
 `one_operators_signal_lets_the_committee_go_on_for_one_start` and `members_that_have_all_just_started_join_only_once_one_is_informed`.
 These pass with it and without, and guard what must not change: `a_committee_that_keeps_a_quorum_running_needs_no_ledger_through_restarts_and_changes` and `members_that_all_become_their_next_binary_at_once_need_no_ledger`.
-Seven system tests and one episode of the fault player restart every member with the ledger down. Each now also requires the wait, and then sends the signal.
+Eight system tests and one episode of the fault player restart every member with the ledger down. Each now also requires the wait, and then sends the signal.
 Seed 1000000221 of the simulator then stalled. It gave a member the ledger's answer only at its start or at the end of a cut, and not at all if it was paused then. It now repeats the answer, as the real monitor does.
 
 **Cost.** After an outage of all members, nothing is confirmed until the ledger is back or an operator acts. If the stand-in has restarted too, they also sit out its wait. On Ethereum they wait for the next block, about 12 s, and for as long as the best member's clock is ahead.

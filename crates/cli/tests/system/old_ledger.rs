@@ -93,6 +93,7 @@ async fn members_that_restart_with_an_old_ledger_bring_it_up_to_date() {
 
     restore(&mut stage, "old").await;
     stage.hit_all(Action::Restart).await;
+    stage.go_on_without_ledger().await;
     stage.till.confirm(10).await;
     start_ledger(&mut stage).await;
     let rounds = StandIn::new(
