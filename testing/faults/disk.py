@@ -19,7 +19,7 @@ class Disk:
         self.image, self.root = image, Path(root)
         self.data = self.root / "data"
         self.snapshot = self.root / "snapshot"
-        # What the last rollback replaced.
+        # The contents that were replaced last.
         self.displaced = self.root / "displaced"
         self.filler = self.root / "filler"
         self.is_kept_full = False
@@ -74,11 +74,15 @@ class Disk:
         shutil.rmtree(self.snapshot, ignore_errors=True)
         sh("cp", "-a", self.data, self.snapshot)
 
+    def displace(self):
+        """As `wipe`, but it can be undone by `restore`."""
+        shutil.rmtree(self.displaced, ignore_errors=True)
+        self.data.rename(self.displaced)
+
     def roll_back(self, keep=False):
         """With `keep`, it can be undone by `restore`."""
         if keep:
-            shutil.rmtree(self.displaced, ignore_errors=True)
-            self.data.rename(self.displaced)
+            self.displace()
         self._replace_with(self.snapshot)
 
     def restore(self):

@@ -2,6 +2,9 @@
 
 No node loses more than one of its two disks at a time. The audit is told only of kills and
 restarts, so it excuses nothing that is lost.
+
+The ledger's disk is replaced as the manual says: its old contents are kept until the ledger
+answers, and put back if it refuses to start without them.
 """
 
 # The rest of the player has no annotations.
@@ -64,22 +67,22 @@ def mix_with_old(disk: Disk, random: Random) -> list[str]:
     return [f"{shutil.copyfile(old, path).name} stale" for old, path in pairs if old.exists()]
 
 
-def lacking(cluster: Cluster, node: Node) -> float:
+def lacking(cluster: Cluster, node: Node, must_be_scrubbed: bool) -> float:
     """How much the node says that it has in one copy only, or 1 if it does not answer."""
-    names = (
-        "ledger_missing_copies|ledger_damaged_batches|ledger_unscrubbed"
-        if node is cluster.ledger
-        else "unmirrored_batches"
-    )
+    names = "unmirrored_batches"
+    if node is cluster.ledger:
+        names = "ledger_missing_copies|ledger_damaged_batches"
+        names += "|ledger_unscrubbed" if must_be_scrubbed else ""
     found = re.findall(rf"^larkspur_(?:{names}) (\S+)", http(f"{node.admin}/metrics")[1], re.M)
     return sum(map(float, found)) if found else 1
 
 
 class MirrorEpisodes(Episodes):
-    def _await_both_copies(self) -> None:
+    def _await_both_copies(self, must_be_scrubbed: bool = False) -> None:
         """As the runbook has an operator do before the next disk goes."""
         end = time.time() + REPAIR_SECONDS
-        while late := [it.name for it in [*self.c.members, self.c.ledger] if lacking(self.c, it)]:
+        nodes = [*self.c.members, self.c.ledger]
+        while late := [it.name for it in nodes if lacking(self.c, it, must_be_scrubbed)]:
             if time.time() > end:
                 self.failures.append(f"{', '.join(late)} had one copy for {REPAIR_SECONDS} s")
                 return
@@ -90,7 +93,10 @@ class MirrorEpisodes(Episodes):
         c, pick = self.c, self.random
         assert self.args.mirrors, "this episode needs --mirrors"
         nodes = [*c.members, c.ledger]
-        self._await_both_copies()
+        plan = {node: pick.choice(faults) for node in nodes}
+        is_replaced = plan[c.ledger][0] in (wipe, roll_back)
+        # Damage cannot be undone. With earlier damage unrepaired, both disks would be faulty.
+        self._await_both_copies(must_be_scrubbed=not is_replaced)
         if fresh := [
             it
             for it in nodes
@@ -106,10 +112,11 @@ class MirrorEpisodes(Episodes):
         c.kill(c.nodes, pick.random() < 0.7)
         c.slow_syncs(c.members, 0)
 
-        plan = {node: pick.choice(faults) for node in nodes}
-
         def strike(node: Node) -> list[str]:
             fault, side = plan[node]
+            if node is c.ledger and is_replaced and not node.replaced_disk:
+                node.disks[side].displace()
+                node.replaced_disk = node.disks[side]
             notes = fault(node.disks[side], pick)
             node.disks[side].sync()
             self.detail += f"{node.name}: {fault.__name__} {node.disks[side].root.name}. "
@@ -159,7 +166,7 @@ class MirrorEpisodes(Episodes):
         """Each running node loses one disk's files. Once all say they are whole, the other goes."""
         side = self.random.choice([DATA, MIRROR])
         nodes = [*self.c.members, self.c.ledger]
-        self._await_both_copies()
+        self._await_both_copies(must_be_scrubbed=True)
         self.c.play("damage_disk", nodes)
         for node in nodes:
             for path in node.disks[side].files():

@@ -47,6 +47,8 @@ class Node:
         # Rises with each fault and start, so that an answer from before one is not taken for readiness.
         self.generation = 0
         self.lacks_safety_state = False
+        # A disk whose old contents are kept until the node answers, and put back if it refuses to start.
+        self.replaced_disk = None
         # Of the running process, and the sums of those before it.
         self.counters, self.earlier_counters = Counter(), Counter()
         self.max_rss_mib = 0
@@ -103,6 +105,12 @@ class Node:
     def set_shim(self, field, value):
         struct.pack_into("q", self.shim, 8 * SHIM_FIELDS.index(field), value)
 
+    def has_refused_its_disk(self):
+        """Whether its last words were that a replaced directory may have the last copy of something (G23a)."""
+        with open(f"{self.cluster.out}/logs/{self.name}.log", "rb") as log:
+            # A line of advice follows the error.
+            return any(b"may have its last copy" in line for line in log.read().splitlines()[-2:])
+
     def watch(self):
         """Restarts it a second after it ends by itself, as systemd would, and notes when it is ready."""
         measured_at = 0
@@ -111,7 +119,12 @@ class Node:
             with self.lock:
                 if self.process and "dead" not in self.faults and (status := self.process.poll()) is not None:
                     self.process, self.ready, self.restart_at = None, False, time.time() + 1
-                    self.log("exit", status=status)
+                    if self.replaced_disk and self.has_refused_its_disk():
+                        # It is still down from the kill before, so the audit needs no event.
+                        self.replaced_disk.restore()
+                        self.replaced_disk = None
+                    else:
+                        self.log("exit", status=status)
                 if self.restart_at and time.time() > self.restart_at:
                     self.start()
                 for disk in self.disks:
@@ -125,6 +138,7 @@ class Node:
                 with self.lock:
                     if generation == self.generation and not self.faults:
                         self.ready, self.lacks_safety_state = True, False
+                        self.replaced_disk = None
                         self.log("ready")
             if process and not self.faults & {"dead", "frozen"} and time.time() > measured_at + 2:
                 measured_at = time.time()
