@@ -25,3 +25,6 @@ The SDKs were right. TypeScript reads only the binary fields and a `stage` that 
 `no_command_believes_a_transaction_that_is_in_the_preconfirmation_of_another`. The last row has none.
 
 **Cost.** A script that adds its own fields to a saved answer must keep them elsewhere. A field that a later server adds needs a `verify` that knows it.
+
+**Left as it is.** A second tester saved a public closing proof as `order.receipt.json`, and `verify` exited with 0. Such a file has no field that a reader could believe, and the command prints what it is.
+Somebody else's true receipt exits with 0 too, so no exit code alone can show that a given order was paid.

@@ -14,3 +14,11 @@ We did not share the window of G15's turns. That counts bytes, which an assignme
 **Cost.** A member can have seven ordinary assignments open, where it could have the ledger's whole window. That window is two for each member. With the largest batches, eight posts are 128 MiB, and as much again while they are encoded.
 
 **Test.** `a_member_holds_few_posts_however_many_it_is_assigned`, with equal, rising and falling heights. Without the fix, 200 asks leave 200 posts unanswered.
+
+## What that missed
+
+An independent tester then had the server answer each post at its first bytes, and neither read the rest nor reset the stream. The call ended, its bytes stayed in the HTTP/2 connection, and members grew as before.
+We had taken a call's end for the end of its memory. Any request of any of our Rust clients could be held in that way.
+
+So each channel now counts the bytes of requests that it still holds, and begins no call beyond 32 MiB. That costs two small allocations for a call, and one for each message.
+`a_server_that_answers_without_reading_cannot_pile_up_requests` shows it: without the count, all 20 posts are held.

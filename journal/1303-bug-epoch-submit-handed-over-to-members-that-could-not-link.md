@@ -15,3 +15,11 @@ A member that is catching up no longer counts as ready.
 **Not fixed.** The check is the command's. Anyone who has the signed copies can still call `Plans.Submit` without it.
 
 **Test.** `members_that_have_forgotten_the_plan_are_checked_all_the_same` plays the restart, the second plan and the lost disks. Without the fix, the first submission succeeds.
+
+## What that missed
+
+An independent tester found two more cases.
+
+- Joiners of 0.2.0 lost their disks and signed again, and the first copies of the plan were submitted. Holding a plan says nothing of a disk, so such a member now counts only if it votes (`a_release_without_the_check_is_ready_only_if_it_votes`).
+  A joiner must therefore be upgraded first.
+- The new check made a second `submit`, run at the same time, call a plan refused that had just been carried out. It now looks whether the epoch has closed (`a_plan_that_another_has_submitted_meanwhile_is_not_called_refused`).

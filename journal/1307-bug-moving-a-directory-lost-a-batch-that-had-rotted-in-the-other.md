@@ -17,3 +17,6 @@
 **Not covered.** If the other directory is already gone, nothing in the ledger can bring the batch back: only an archive, or a node that still has it. A hole in an interrupted copy, at a batch that has rotted in the other directory, looks like damage to both, and does not stop the start.
 
 **Tests.** `a_directory_is_not_replaced_while_it_has_the_last_intact_copy_of_a_batch`, in which the start succeeds without the fix, and `an_operator_can_say_for_one_start_that_the_other_directory_is_lost`.
+
+**A wrong first try.** `ledger restore` made the operator's file itself. An independent tester showed that a refused restore left it behind, for the next start to obey. A restore now says so in memory
+(`a_restore_that_is_refused_does_not_let_the_next_start_give_up_last_copies`).

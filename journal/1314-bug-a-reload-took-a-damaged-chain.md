@@ -6,6 +6,8 @@
 
 **Fix.** Every certificate is parsed when the file is read, at a start too, in the one function that all kinds of node use. A file with no certificate now gets a message that names the likely causes.
 
+A second tester then dropped the BEGIN line, which makes the PEM reader pass over the whole certificate. So the END lines are counted too, and the test drops each line in turn.
+
 **Cost.** None. Damage that leaves a certificate well formed is still not noticed.
 
 **Test.** `a_reload_refuses_a_chain_whose_second_certificate_has_lost_a_line`, which was first an expected failure.

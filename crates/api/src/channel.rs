@@ -1,17 +1,21 @@
 //! The client's end of the transport.
 
+mod unsent;
+
 use std::{
+    future::ready,
     io,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
+    task::{Context, Poll},
     time::Duration,
 };
 
-use futures::TryFutureExt;
+use futures::{TryFutureExt, future::BoxFuture};
 use http_body_util::BodyExt;
-use hyper::{Response, Uri};
+use hyper::{Request, Response, Uri};
 use hyper_util::rt::TokioIo;
 use tokio::net::TcpStream;
 use tokio_util::io::InspectReader;
@@ -20,10 +24,11 @@ use tonic::{
     body::Body,
     transport::{self, ClientTlsConfig, Endpoint},
 };
-use tower::{ServiceExt, service_fn, util::MapResponse};
+use tower::{Service, service_fn};
 
+use self::unsent::Unsent;
 use crate::{
-    MAX_MESSAGE_BYTES, dial,
+    Code, MAX_MESSAGE_BYTES, Refusal, dial,
     v1::{ledger_client::LedgerClient, member_client::MemberClient},
 };
 
@@ -33,9 +38,40 @@ const FRAME_BYTES: u32 = 256 << 10;
 const STREAM_WINDOW_BYTES: u32 = 8 << 20;
 /// Several streams' worth, so that a feed that nobody reads does not hold up answers.
 const CONNECTION_WINDOW_BYTES: u32 = 4 * STREAM_WINDOW_BYTES;
+/// No call is begun with more than this unsent. It is a poster's whole window.
+const MAX_UNSENT_BYTES: usize = 32 << 20;
 
 /// A connection to a server that is not trusted.
-pub type Channel = MapResponse<transport::Channel, fn(Response<Body>) -> Response<Body>>;
+#[derive(Clone, Debug)]
+pub struct Channel {
+    transport: transport::Channel,
+    unsent: Unsent,
+}
+
+impl From<transport::Channel> for Channel {
+    fn from(transport: transport::Channel) -> Self {
+        Self { transport, unsent: Unsent::default() }
+    }
+}
+
+impl Service<Request<Body>> for Channel {
+    type Response = Response<Body>;
+    type Error = transport::Error;
+    type Future = BoxFuture<'static, Result<Self::Response, Self::Error>>;
+
+    fn poll_ready(&mut self, context: &mut Context<'_>) -> Poll<Result<(), Self::Error>> {
+        self.transport.poll_ready(context)
+    }
+
+    fn call(&mut self, request: Request<Body>) -> Self::Future {
+        if self.unsent.bytes() > MAX_UNSENT_BYTES {
+            let refusal = Refusal::new(Code::Unreachable, "it has not read earlier requests");
+            return Box::pin(ready(Ok(Status::from(refusal).into_http())));
+        }
+        let request = request.map(|body| self.unsent.count(body));
+        Box::pin(self.transport.call(request).map_ok(without_details))
+    }
+}
 
 /// A URL that cannot be dialled.
 #[derive(Debug, thiserror::Error)]
@@ -86,7 +122,7 @@ pub fn metered_channel(url: &str, meter: Meter) -> Result<Channel, ChannelError>
         .keep_alive_timeout(Duration::from_secs(5))
         .keep_alive_while_idle(true)
         .connect_with_connector_lazy(connector);
-    Ok(channel.map_response(without_details))
+    Ok(channel.into())
 }
 
 async fn connect(uri: Uri, turn: usize) -> io::Result<TcpStream> {

@@ -8,7 +8,7 @@ use axum::{
     http::{HeaderMap, HeaderValue},
 };
 use http_body_util::BodyExt;
-use larkspur_api::{Code, Refusal, member_client, server, v1};
+use larkspur_api::{Code, Refusal, ledger_client, member_client, server, v1};
 use tokio::net::TcpListener;
 
 #[tokio::test]
@@ -31,4 +31,33 @@ async fn a_status_whose_details_are_not_base64_is_still_just_a_refusal() {
         let answer = member_client(&url).unwrap().status(v1::StatusRequest {}).await;
         assert_eq!(Refusal::from(answer.unwrap_err()).code, Code::Overloaded);
     }
+}
+
+/// The server neither reads a request nor resets its stream, so its bytes stay in the client's connection.
+#[tokio::test]
+async fn a_server_that_answers_without_reading_cannot_pile_up_requests() {
+    const POST_MIB: usize = 8;
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let mut ledger = ledger_client(&format!("http://{}", listener.local_addr().unwrap())).unwrap();
+    let mut unread = Vec::new();
+    let serving = async {
+        let socket = listener.accept().await.unwrap().0;
+        let mut connection = h2::server::handshake(socket).await.unwrap();
+        while let Some(Ok((request, mut respond))) = connection.accept().await {
+            let answer = tonic::Status::from(Code::Gap).into_http::<()>();
+            respond.send_response(answer, true).unwrap();
+            unread.push(request);
+        }
+    };
+    let posting = async {
+        for _ in 0..20 {
+            let batches = vec![vec![0; POST_MIB << 20].into()];
+            ledger.post(v1::PostRequest { batches, newest_height: 0 }).await.unwrap_err();
+        }
+    };
+    tokio::select! {
+        () = serving => panic!("the connection has ended"),
+        () = posting => {}
+    }
+    assert!((1..=48 / POST_MIB).contains(&unread.len()), "it holds {} requests", unread.len());
 }

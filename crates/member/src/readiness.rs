@@ -4,16 +4,13 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use futures::future::join_all;
-use larkspur_api::{
-    Refusal,
-    v1::{
-        MemberStatus, PlanRequest, StatusRequest, member_client::MemberClient,
-        plans_client::PlansClient,
-    },
+use larkspur_api::v1::{
+    MemberStatus, PlanRequest, StatusRequest, member_client::MemberClient,
+    plans_client::PlansClient,
 };
 use larkspur_proof::{Committee, MemberId, Plan, codec::Codec};
 use tokio::time::timeout;
-use tonic::Code;
+use tonic::{Code, Status};
 
 use crate::epochs::dial;
 
@@ -43,7 +40,7 @@ fn flaws(plan: &Plan, next: &Committee, answers: &[Option<Answer>]) -> Vec<Strin
             Some("has lost its safety state".to_owned())
         }
         None => Some(format!("does not answer at {}", members[id.index()].url)),
-        Some(Answer { objection: Some(it), .. }) => Some(format!("is not ready ({})", it.message)),
+        Some(Answer { objection: Some(it), .. }) => Some(format!("is not ready ({it})")),
         Some(_) => holder(id).is_none().then(|| "does not hold the plan".to_owned()),
     };
     let unlinked = |id: MemberId| {
@@ -70,7 +67,7 @@ fn flaws(plan: &Plan, next: &Committee, answers: &[Option<Answer>]) -> Vec<Strin
 
 /// What a member says once it has been shown a plan.
 struct Answer {
-    objection: Option<Refusal>,
+    objection: Option<String>,
     status: MemberStatus,
 }
 
@@ -78,10 +75,30 @@ async fn ask(url: String, plan: &Plan) -> Option<Answer> {
     let (channel, request) = (dial(url).await.ok()?, PlanRequest { plan: plan.to_bytes().into() });
     let calls = async {
         let refusal = PlansClient::new(channel.clone()).check(request).await.err();
-        // A release without this call holds the plan only if the same process has accepted it.
-        let objection = refusal.filter(|it| it.code() != Code::Unimplemented).map(Refusal::from);
         let status = MemberClient::new(channel).status(StatusRequest {}).await.ok()?.into_inner();
-        Some(Answer { objection, status })
+        Some(Answer { objection: refusal.and_then(|it| objection(it, &status)), status })
     };
     timeout(ANSWER_TIME, calls).await.ok()?
+}
+
+/// Of a release without the check, only its voting shows that it has its safety state.
+fn objection(refusal: Status, member: &MemberStatus) -> Option<String> {
+    if refusal.code() != Code::Unimplemented {
+        return Some(refusal.message().into());
+    }
+    (!member.voting)
+        .then(|| "its release cannot show that it has a safety state: upgrade it".into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_release_without_the_check_is_ready_only_if_it_votes() {
+        for voting in [false, true] {
+            let member = MemberStatus { voting, ..Default::default() };
+            assert_eq!(objection(Status::unimplemented(""), &member).is_none(), voting);
+        }
+    }
 }

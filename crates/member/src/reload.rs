@@ -64,10 +64,12 @@ mod tests {
             fs::write(&path, own.clone() + &second.join("\n")).unwrap();
             config.reloaded(&config).is_ok()
         };
-        let mut lines = Vec::from_iter(own.lines());
+        let lines = Vec::from_iter(own.lines());
         assert!(takes(&lines));
-        lines.remove(3);
-        assert!(!takes(&lines), "it takes a damaged chain");
+        for lost in 0..lines.len() {
+            let damaged = [&lines[..lost], &lines[lost + 1..]].concat();
+            assert!(!takes(&damaged), "it takes a chain without line {lost}");
+        }
     }
 
     /// After a rotation, the operator moves `next_key_command` to `key_command` and deletes the old secret.

@@ -1,7 +1,7 @@
 //! A server's certificate and key.
 
 use std::{
-    io,
+    fs, io,
     path::{Path, PathBuf},
     sync::Arc,
     time::Duration,
@@ -55,6 +55,18 @@ impl TlsError {
     }
 }
 
+/// The PEM reader passes over a section that has lost its first line, so the last lines are counted too.
+fn read_chain(path: &Path) -> Result<Vec<CertificateDer<'static>>, pem::Error> {
+    let text = fs::read(path).map_err(pem::Error::Io)?;
+    let text = text.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&text);
+    let chain = CertificateDer::pem_slice_iter(text).collect::<Result<Vec<_>, _>>()?;
+    let is_last_line = |line: &&[u8]| line.trim_ascii().starts_with(b"-----END CERTIFICATE-");
+    if text.split(|&byte| byte == b'\n').filter(is_last_line).count() > chain.len() {
+        return Err(pem::Error::Io(io::Error::other("a certificate lacks its BEGIN line")));
+    }
+    Ok(chain)
+}
+
 /// Clients parse every certificate of a chain, and the TLS library only the first. So all are parsed here.
 fn own_validity(chain: &[CertificateDer<'_>]) -> io::Result<Validity> {
     let validity = |(number, der): (usize, &CertificateDer<'_>)| match parse_x509_certificate(der) {
@@ -62,16 +74,15 @@ fn own_validity(chain: &[CertificateDer<'_>]) -> io::Result<Validity> {
         _ => Err(io::Error::other(format!("its certificate {number} is damaged"))),
     };
     let all = (1..).zip(chain).map(validity).collect::<io::Result<Vec<_>>>()?;
-    let none = "it has no certificate, is in UTF-16, or begins with a byte order mark";
+    let none = "it has no certificate, or is in UTF-16";
     all.into_iter().next().ok_or_else(|| io::Error::other(none))
 }
 
 impl Tls {
     /// Reads a chain of certificates, the server's own first, and its private key.
     pub fn from_pem_files(certificate: &Path, key: &Path) -> Result<Self, TlsError> {
-        let chain: Vec<_> = CertificateDer::pem_file_iter(certificate)
-            .and_then(Iterator::collect)
-            .map_err(|error| TlsError::of_file(certificate, error))?;
+        let chain =
+            read_chain(certificate).map_err(|error| TlsError::of_file(certificate, error))?;
         let validity = own_validity(&chain).map_err(|it| TlsError::File(certificate.into(), it))?;
         let secret =
             PrivateKeyDer::from_pem_file(key).map_err(|error| TlsError::of_file(key, error))?;

@@ -53,13 +53,23 @@ pub async fn run(args: Args, output: Output) -> Result {
             invalid(error).advise("get their signatures, or go on without them with --quorum")
         );
     }
-    require_a_ready_quorum(&plan, &next, output).await?;
-    let closing = carry_out(&client, known.newest(), &plan);
-    let known =
-        timeout(Duration::from_secs(args.timeout.into()), closing).await.map_err(|_| {
-            Failure::new(Exit::Unknown, anyhow!("no server has shown that the epoch has closed"))
+    let known = match require_a_ready_quorum(&plan, &next, output).await {
+        Ok(()) => {
+            let closing = carry_out(&client, known.newest(), &plan);
+            timeout(Duration::from_secs(args.timeout.into()), closing).await.map_err(|_| {
+                Failure::new(
+                    Exit::Unknown,
+                    anyhow!("no server has shown that the epoch has closed"),
+                )
                 .advise("the plan holds until it expires; `larkspur status` shows who has it")
-        })??;
+            })??
+        }
+        // Somebody else may have submitted it meanwhile.
+        Err(unready) => {
+            let known = client.refresh_committees().await.ok();
+            known.filter(|it| it.newest().epoch() > plan.epoch).ok_or(unready)?
+        }
+    };
     let (epoch, height) = (next.epoch(), known.closings_from(plan.epoch)[0].header().height);
     if known.nearest(epoch).file() != next.file() {
         let error = anyhow!("another plan has closed epoch {}", plan.epoch);

@@ -18,6 +18,15 @@ use super::{
 /// A file of this name, in either directory, says that there is no replaced directory to go back to.
 pub(super) const LOST_MARK: &str = "other-directory-lost";
 
+/// Where the directories that are opened come from.
+#[derive(Clone, Copy)]
+pub(crate) enum Origin {
+    /// The ledger last ran with one of them, or with both.
+    LastRun,
+    /// Both of the last run's are lost (G29).
+    Backup,
+}
+
 /// Decides which batches and records a start may leave without an intact copy.
 pub(super) struct LastCopies<'a> {
     pub(super) dirs: &'a Directories,
@@ -26,12 +35,13 @@ pub(super) struct LastCopies<'a> {
     pub(super) headers: &'a Mirror,
     pub(super) rounds: &'a Rounds,
     pub(super) settled: Height,
+    pub(super) origin: Origin,
 }
 
 impl LastCopies<'_> {
     /// Fails unless members still have the batch that `store` lacks, or the operator has given it up.
     pub(super) fn may_pass_over(&self, store: &Path, height: Height) -> Result<(), DiskError> {
-        if self.marks().next().is_some() || self.is_kept_by_members(height)? {
+        if self.are_others_lost() || self.is_kept_by_members(height)? {
             return Ok(());
         }
         Err(DiskError::LastCopy(store.into(), format!("batch {height}")))
@@ -40,7 +50,7 @@ impl LastCopies<'_> {
     /// The intact records of `file` end at `reached`, and should at `end`. It fails if one directory
     /// is yet to get the damaged one, unless the operator has given that up.
     pub(super) fn may_copy(&self, file: &Mirror, reached: u64, end: u64) -> Result<(), DiskError> {
-        if reached >= end || self.marks().next().is_some() {
+        if reached >= end || self.are_others_lost() {
             return Ok(());
         }
         let record = format!("the record at byte {}", LABEL_BYTES as u64 + reached);
@@ -50,6 +60,10 @@ impl LastCopies<'_> {
     /// The operator's word holds for one start.
     pub(super) fn use_up_marks(self) -> Result<(), DiskError> {
         self.marks().try_for_each(|it| fs::remove_file(&it).and_then(|()| sync_name(&it)).at(&it))
+    }
+
+    fn are_others_lost(&self) -> bool {
+        matches!(self.origin, Origin::Backup) || self.marks().next().is_some()
     }
 
     fn marks(&self) -> impl Iterator<Item = PathBuf> {
@@ -69,10 +83,4 @@ impl LastCopies<'_> {
         let kept_from_ms = HistoryBound::new(self.committee, &state).log_time_ms();
         Ok(HeaderRecord::at(self.headers, height)?.header.log_time_ms >= kept_from_ms)
     }
-}
-
-/// Says for the next start that no directory but these two is left.
-pub(super) fn mark_others_lost(dirs: &Directories) -> Result<(), DiskError> {
-    let mark = dirs.data.join(LOST_MARK);
-    fs::write(&mark, []).at(&mark)
 }

@@ -44,6 +44,7 @@ use larkspur_proof::{FinalRound, Round, Transaction};
 
 pub(crate) use self::{
     batches::{BatchWriter, Batches},
+    last_copy::Origin,
     rounds::Rounds,
     validity::create_old_copy,
 };

@@ -12,7 +12,7 @@ use super::{
     header_tree::HeaderTree,
     interrupted,
     label::{Kind, Label, LedgerId},
-    last_copy::LastCopies,
+    last_copy::{LastCopies, Origin},
     mirror::Mirror,
     recovery,
     restore::{self, FoundStore},
@@ -27,6 +27,7 @@ impl Disk {
     pub(crate) fn open(
         dirs: &Directories,
         committee: &Arc<Committee>,
+        origin: Origin,
     ) -> Result<(Self, LedgerState), DiskError> {
         let key = committee.file().ledger.key().ok_or(DiskError::NotTheLedger)?;
         let ledger = validity::check(dirs, &key)?;
@@ -56,7 +57,7 @@ impl Disk {
         let forced_end = rounds.forced.find_end(open_start, committed_forced)?;
         let posted = posted_height(&headers, &stores, settled, saved)?;
         let last_copies =
-            LastCopies { dirs, committee, headers: &headers, rounds: &rounds, settled };
+            LastCopies { dirs, committee, headers: &headers, rounds: &rounds, settled, origin };
         last_copies.may_copy(&rounds.rounds, shared_rounds.end, round.0 * ROUND_BYTES)?;
         last_copies.may_copy(&rounds.forced, shared_forced.end, forced_end)?;
         last_copies.may_copy(&headers, shared_headers.end, posted.0 * HEADER_BYTES)?;

@@ -13,7 +13,6 @@ use larkspur_store::DirectoryRole;
 use super::{
     At, Directories, DiskError, STORE,
     label::{self, Kind, LABEL_BYTES, Label, LedgerId},
-    last_copy,
     mirror::Mirror,
     target,
 };
@@ -50,8 +49,7 @@ pub(crate) fn create_old_copy(dirs: &Directories, key: &PublicKey) -> Result<(),
         if !has_only(dir, |it| {
             it.starts_with(target::FILE_NAME) || has_no_label(it) || (it == STORE && has_no_batches)
         })? {
-            // It is a backup, and the directories that it replaces are lost.
-            return last_copy::mark_others_lost(dirs);
+            return Ok(());
         }
     }
     target::write(dirs, &Default::default())?;

@@ -60,7 +60,7 @@ use self::{
 };
 use crate::{
     Rejection,
-    disk::{Batches, Directories, Disk, DiskError, Rounds},
+    disk::{Batches, Directories, Disk, DiskError, Origin, Rounds},
 };
 
 /// How long a call waits for a catch-up (G22f). It is less than a client waits for an answer.
@@ -125,6 +125,10 @@ pub struct Service {
 impl Service {
     /// Opens the directories, and restores either from the other. It blocks.
     pub fn open(config: Config) -> Result<Self, ServiceError> {
+        Self::open_from(config, Origin::LastRun)
+    }
+
+    fn open_from(config: Config, origin: Origin) -> Result<Self, ServiceError> {
         let Config {
             committee,
             key,
@@ -141,7 +145,7 @@ impl Service {
         if !(1..=86_400_000).contains(&round_length.as_millis()) {
             return Err(ServiceError::RoundLength);
         }
-        let (disk, state) = Disk::open(&dirs, &committee)?;
+        let (disk, state) = Disk::open(&dirs, &committee, origin)?;
         let (batches, rounds) = (disk.batches.reader().clone(), disk.rounds().clone());
         let queued = watch::Sender::new(batches.posted());
         let committee = state.committees().newest().clone();

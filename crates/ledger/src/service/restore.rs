@@ -12,7 +12,10 @@ use super::{
     Config, Ledger, Pruning, Service, ServiceError,
     writer::{Command, Offer},
 };
-use crate::{disk::create_old_copy, excerpt::Excerpt};
+use crate::{
+    disk::{Origin, create_old_copy},
+    excerpt::Excerpt,
+};
 
 /// How far a restore has come.
 #[derive(Clone, Copy, Debug)]
@@ -47,7 +50,7 @@ impl Service {
             heads.iter().map(|it| it.certified.header.height).max().unwrap_or_default();
         let open = || {
             create_old_copy(&config.dirs, &config.key.public())?;
-            let mut service = Self::open(config)?;
+            let mut service = Self::open_from(config, Origin::Backup)?;
             service.writer.begin_catch_up()?;
             Ok::<_, ServiceError>(service)
         };

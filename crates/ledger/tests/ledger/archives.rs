@@ -140,3 +140,11 @@ async fn a_restore_goes_on_from_another_archive_that_lacks_what_it_already_has()
     lose_directories(&mut ledger);
     assert_eq!(restore(&ledger, &archives).await.height, Height(2 * Chunk::LEN));
 }
+
+#[tokio::test]
+async fn a_restore_that_is_refused_does_not_let_the_next_start_give_up_last_copies() {
+    let ledger = TestLedger::new();
+    let archive = Past::of(&ledger).await.archive(&ledger, 2).await;
+    Service::restore(ledger.config(), &[archive], None, 3_600).await.expect_err("the ledger runs");
+    assert!(!ledger.copies("other-directory-lost").iter().any(|mark| mark.exists()));
+}

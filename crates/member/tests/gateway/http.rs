@@ -283,7 +283,7 @@ async fn with_a_certificate_it_speaks_tls_and_nothing_else() {
     let trust = ClientTlsConfig::new().ca_certificate(Certificate::from_pem(made.cert.pem()));
     let endpoint = Endpoint::from_shared(format!("https://{}", rig.gateway.api_address())).unwrap();
     let channel = endpoint.tls_config(trust).unwrap().connect_lazy();
-    let client = MemberClient::new(larkspur_api::Channel::new(channel, |answer| answer));
+    let client = MemberClient::new(larkspur_api::Channel::from(channel));
     let mut stream = Stream::open(client, &rig.fixture).await;
     let sent = rig.transactions(1);
     rig.certify(&sent);
