@@ -6,10 +6,10 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use larkspur_client::{Client, Options, Route};
+use larkspur_client::{Client, MemberStatus, Options, Route};
 use larkspur_harness::faults::Action;
-use larkspur_member::{Config, protocol};
-use larkspur_proof::{Height, MemberId};
+use larkspur_member::{Config, operator, protocol};
+use larkspur_proof::{Height, MemberId, Plan, codec::Codec};
 use rustix::process::{Signal, kill_process};
 use serde_json::Value;
 use tokio::{
@@ -283,6 +283,30 @@ async fn an_outage_does_not_make_a_submitted_plan_a_failure() {
     };
     let submitting = "epoch submit plan.lkpl --timeout 8";
     tokio::join!(assert_refused(dir, submitting, 5, "no server has shown"), outage);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_plan_that_another_has_submitted_meanwhile_is_not_called_refused() {
+    let mut stage = Stage::start(committee_of(5)).await;
+    let dir = &stage.cluster.layout().dir().to_owned();
+    let joiner = Joiner::set_up(&stage, "joiner").await;
+    let mut process = joiner.start();
+    until_readyz_says(&joiner.config, "standby").await;
+    let digest = plan(dir, "--replace member-2=joiner/entry.json --remove member-4").await;
+    sign(dir, &[&FOUNDERS[..], &["joiner"]].concat(), &digest).await;
+    fs::rename(dir.join("plan.lkpl"), dir.join("signed.lkpl")).unwrap();
+    // The command goes on asking for these two, and member-0 shows when it has begun.
+    process.kill().await.unwrap();
+    stage.hit(Action::Kill, MemberId(3)).await;
+    sign(dir, &FOUNDERS[..1], &plan(dir, "").await).await;
+    stage.till.confirm(1).await;
+    let another = async {
+        let holds_it = |it: &MemberStatus| it.plan.is_some_and(|it| it.to_string() == digest);
+        stage.status_once(MemberId(0), "is shown the plan", holds_it).await;
+        let plan = Plan::from_bytes(fs::read(dir.join("signed.lkpl")).unwrap()).unwrap();
+        operator::submit(&plan, &stage.cluster.committee().file().members).await
+    };
+    assert_eq!(tokio::join!(run(dir, "epoch submit signed.lkpl"), another).0["epoch"], 2);
 }
 
 #[tokio::test(flavor = "multi_thread")]
