@@ -487,6 +487,88 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [591](591-a-stale-record-of-the-last-start-was-believed.md) A record that says "never started" is not believed of directories with a history, and set-up removes an earlier key's.
 - [842](842-bug-a-client-gave-up-when-every-member-had-left.md) A Rust client gave up when every member that it knew had left.
 - [843](843-bug-an-old-disk-with-rotated-keys-would-not-start.md) A member with an old disk and rotated keys would not start.
+- [1200](1200-bug-leavers-were-released-with-the-only-copy.md) On Ethereum, settled does not mean kept: one rule says when a batch may go, and leavers wait for the archives.
+- [1201](1201-bug-empty-logs-and-watchers-dropped-what-no-archive-had.md) Empty logs skip, and watchers prune, only what the archives have or f+1 members have let go.
+- [1202](1202-bug-a-spare-replayed-the-whole-history.md) A spare searches for its start only from a batch that is shown to be near the end of the log.
+- [1203](1203-bug-old-disks-contradicted-a-settled-confirmation.md) Members that have all just started wait until one has heard from an up-to-date ledger, or an operator signals.
+- [1204](1204-bug-old-disks-went-on-with-a-closed-epoch.md) A posted header of a later epoch keeps a member from joining, and makes it fetch closing proofs.
+- [1205](1205-bug-an-old-first-certificate-made-members-replay-the-history.md) The same wait keeps members with lost logs from starting by an old certificate.
+- [1220](1220-bug-a-restored-ledger-signed-a-served-round-again.md) A restored ledger signed a served round again. Rounds and receipts now leave only once a quorum has synced a draft of them.
+- [1221](1221-bug-a-late-member-stopped-a-ledger-that-had-caught-up.md) One late member stopped a ledger that had caught up, with a receipt that no client ever had.
+- [1222](1222-bug-a-restored-ledger-waited-for-a-round-that-nobody-had.md) A restored ledger waited for an operator if a client showed a round whose parent nobody had.
+- [1223](1223-bug-an-old-copy-gave-up-on-its-witnesses-too-soon.md) An old copy waited only 20 s for witnesses, however much time the promise of two rounds left.
+- [1224](1224-bug-receipts-left-unwitnessed-at-a-change-of-committee.md) At a change of committee, receipts left that no member had.
+- [1225](1225-bug-a-restored-ledger-never-read-its-archive.md) A restored ledger stayed catching up in silence, for batches that its archive had.
+- [1226](1226-bug-a-restore-stopped-at-the-archives-last-round.md) A restore stopped at the archive's last round, and reported success.
+- [1227](1227-bug-the-ledger-never-repaired-a-batch-from-its-archive.md) The ledger never repaired a batch from its archive.
+- [1228](1228-bug-a-restore-could-not-go-on-from-a-second-archive.md) A restore could not go on from a second archive, and pruned by one copy.
+- [1229](1229-bug-a-killed-restore-could-not-be-run-again.md) A restore that was killed before its first label could not be run again.
+- [1230](1230-bug-a-pause-used-up-the-wait-for-witnesses.md) A pause used up the ledger's wait for witnesses.
+- [1231](1231-bug-a-failed-read-erased-a-members-backup.md) One failed read made a member erase its backup of forced transactions.
+- [1232](1232-bug-a-restore-pruned-what-too-few-archives-had.md) A restore pruned a backup's batches that too few archives had.
+- [1233](1233-bug-a-longer-lifetime-made-new-ids-pruned.md) After a plan raised the lifetime, a pruning ledger called new transactions pruned.
+- [1240](1240-bug-a-wiped-follower-never-read-its-own-archive.md) A wiped follower never read its own archive.
+- [1241](1241-bug-a-repair-stopped-an-archive-for-good.md) A repair stopped an archive for good.
+- [1242](1242-bug-a-wiped-follower-did-not-go-on-from-the-head.md) A wiped follower did not go on from the head.
+- [1243](1243-bug-one-cold-object-stopped-verify-and-repair.md) One cold object stopped `verify` and the repair.
+- [1244](1244-bug-a-loss-after-pruning-was-never-noticed.md) A loss after pruning was never noticed.
+- [1245](1245-bug-nobody-read-rounds-back-before-pruning.md) Nobody read rounds back before pruning.
+- [1246](1246-bug-one-member-checked-a-chunks-bytes.md) One member checked a chunk's bytes.
+- [1247](1247-bug-verify-stopped-at-an-old-head.md) `archive verify` stopped at an old head.
+- [1248](1248-bug-an-unmounted-archive-was-made-anew.md) An archive that was not mounted was made anew.
+- [1249](1249-bug-a-store-without-conditional-writes-lost-objects.md) A store without conditional writes had objects replaced.
+- [1250](1250-bug-a-long-round-gave-no-proofs.md) The oldest payments of a very long round got no proof.
+- [1251](1251-bug-a-hung-directory-took-the-nodes-threads.md) A directory that hung took the node's threads.
+- [1252](1252-bug-four-uploads-timed-out-together-for-ever.md) Four uploads timed out together, for ever.
+- [1260](1260-bug-bench-passed-a-run-in-which-members-crashed.md) A process that crashes or stays stuck now fails `bench`, `check` and `demo`.
+- [1261](1261-bug-verify-passed-json-with-a-made-up-id.md) `verify` and `receipt` now refuse every field that the proof does not give.
+- [1262](1262-bug-an-empty-eth-call-made-a-settled-transaction-dead.md) An empty answer from the Ethereum node is now its failure, and no longer "no slot".
+- [1263](1263-bug-a-rebuilt-index-denied-settled-transactions.md) A follower now denies an id only if no pruned batch can hold it.
+- [1264](1264-bug-a-follower-with-a-short-log-denied-what-was-settled.md) A follower now shows no stored round that its log does not reach.
+- [1265](1265-bug-a-follower-believed-an-ethereum-node-that-was-behind.md) A follower denies nothing while its log, or its clock, shows that its Ethereum node is behind.
+- [1266](1266-bug-a-feed-lost-batches-to-its-readers-own-error.md) Feeds no longer skip batches, or end silently, after a callback throws or a wait times out.
+- [1267](1267-bug-a-forced-slot-was-given-as-a-payments-position.md) A payment's `position` has a type of its own when it is only an upper bound.
+- [1268](1268-bug-a-wallet-gave-one-payment-two-positions.md) A call that loses the race to save a proof now gives the saved one.
+- [1269](1269-bug-a-wallet-signed-a-retry-with-another-payload.md) The SDKs now copy a caller's buffer before they keep it.
+- [1270](1270-bug-a-wallet-never-replaced-a-damaged-proof.md) A wallet now lists a payment whose proof is damaged, and keeps the next proof beside it.
+- [1271](1271-bug-a-dead-follower-turned-settled-into-a-void-slot.md) The contract's forced proof no longer stands in for a follower once the settled head has passed it.
+- [1272](1272-bug-a-python-bookmark-failed-after-a-change-of-committee.md) Python's `follow` now takes a bookmark's bytes, and learns its epoch first.
+- [1273](1273-bug-a-hung-ethereum-node-stopped-a-python-wallet.md) Python's calls to the Ethereum node now have threads of their own.
+- [1274](1274-bug-a-member-wrapped-a-damaged-signature-in-a-proof.md) Over HTTP, a repeat's bytes go into its proof only if they verify.
+- [1275](1275-bug-a-mistyped-id-was-said-to-have-a-position.md) A look-up of an id whose batch is pruned now says `pruned`.
+- [1276](1276-bug-a-failed-request-made-a-true-proof-false.md) A failure to get closing proofs is now `unreachable`, and no verdict on a proof.
+- [1277](1277-bug-settle-waited-on-a-refuted-pre-confirmation.md) Settling in bulk now holds what is not settled against the newest round.
+- [1290](1290-an-honest-list-of-known-issues.md) The README lists the known issues, copied from their headings, and each has a strict expected failure.
+- [1291](1291-recorded-failures-that-break-no-promise.md) Verdicts on the recorded failures that break no promise.
+- [1300](1300-bug-idle-connections-at-two-ports-stopped-a-follower.md) Idle connections at two ports stopped a follower.
+- [1301](1301-bug-a-ledgers-answers-filled-a-members-memory.md) A ledger's answers filled a member's memory.
+- [1302](1302-bug-one-refusal-held-a-feed-for-ever.md) One refusal held a feed for ever.
+- [1303](1303-bug-epoch-submit-handed-over-to-members-that-could-not-link.md) `epoch submit` handed over to members that could not link.
+- [1304](1304-bug-a-member-that-was-down-counted-as-a-link.md) A member that was down counted as a link.
+- [1305](1305-bug-epoch-submit-reported-a-failure-of-a-plan-that-was-carried-out.md) `epoch submit` reported a failure of a plan that was carried out.
+- [1306](1306-bug-retire-keys-installed-keys-that-had-no-seat.md) `retire-keys` installed keys that had no seat.
+- [1307](1307-bug-moving-a-directory-lost-a-batch-that-had-rotted-in-the-other.md) Moving a directory lost a batch that had rotted in the other.
+- [1308](1308-bug-a-slow-name-of-the-ethereum-node-stopped-members-catching-up.md) A slow name of the Ethereum node stopped members from catching up.
+- [1309](1309-bug-one-stalled-connection-stopped-a-watcher.md) One stalled HTTPS connection stopped a watcher for good.
+- [1310](1310-bug-the-s3-client-followed-redirects-and-proxies.md) The S3 client followed redirects and proxies.
+- [1311](1311-bug-status-counted-an-abstaining-member-as-ready.md) `status` counted an abstaining member as ready.
+- [1312](1312-bug-a-small-payload-limit-looked-like-a-broken-promise.md) A small payload limit looked like a broken promise.
+- [1313](1313-bug-a-second-rotation-by-command-needed-a-restart.md) A second rotation by `key_command` needed a restart.
+- [1314](1314-bug-a-reload-took-a-damaged-chain.md) A reload took a damaged certificate chain.
+- [1320](1320-bug-a-bad-sector-passed-the-gauges-for-a-move.md) Bug: a bad sector passed the gauges for a move.
+- [1321](1321-bug-the-ledgers-gauges-showed-an-emptied-directory-as-whole.md) Bug: the ledger's gauges showed an emptied directory as whole.
+- [1322](1322-bug-a-refilled-mirror-lacked-the-closing-proofs.md) Bug: a refilled mirror lacked the closing proofs.
+- [1323](1323-bug-a-passing-read-error-ended-a-follower.md) Bug: a passing read error ended a follower.
+- [1324](1324-bug-a-move-could-still-give-up-a-last-copy.md) Bug: a move could still give up a last copy.
+- [1340](1340-bug-a-settled-only-application-served-unsettled-money.md) A settled runner shows a saved state only once it is known to be settled.
+- [1341](1341-bug-the-till-refused-payments-after-a-change.md) The checkout's till fetches closing proofs.
+- [1342](1342-bug-a-lying-follower-withheld-a-forced-proof.md) The contract is asked after every answer that is not final.
+- [1343](1343-bug-payments-had-executed-more-than-was-certified.md) The status takes the greater of two heads as certified.
+- [1344](1344-bug-a-ledger-only-fate-needed-the-follower.md) Python and TypeScript ask the contract first.
+- [1345](1345-bug-a-typescript-wallet-forced-only-once.md) It now forces again after `inbox_full`.
+- [1346](1346-bug-a-market-maker-deleted-anothers-outbox.md) The outbox is locked.
+- [1347](1347-bug-on-ethereum-the-market-maker-reported-no-fate.md) It takes a node and a follower of its own.
+- [1348](1348-bug-a-moved-ledger-was-never-found.md) Clients ask the members where a silent ledger is.
 
 ## The old words
 
