@@ -18,6 +18,7 @@ Members first get a draft, which is signed under a tag of its own and so is no p
 | Keep the old bound of 500 ms | A pause or a slow disk of two members outlasts it. The promise of two rounds leaves half a round, and clients wait for 30 s, so it is now 5 s. |
 
 These were judged by reasoning, and not built. One guess was wrong: we first meant members to be upgraded before the ledger, but the manual has the ledger first. So while the upgraded members that are present are no quorum, the ledger treats the others as 0.2.0 did. We first counted against the whole committee, and a tester showed that one old member and one dead one then made every release time out.
+The same tester took a ledger back to 0.2.0, which then refused every member that held a draft, as their signatures covered it. A member now signs its draft only if the challenge says that the ledger knows drafts.
 
 **Tests.** `no_answer_holds_a_round_or_a_receipt_before_a_quorum_has_synced_its_draft` tries 15 kinds of request, and `an_old_copy_signs_what_had_left_in_the_same_way_though_members_hold_only_drafts` the way back.
 `the_ledger_prunes_by_the_archive_and_is_restored_from_it_with_any_backup_or_none` again requires the round that a client was served.

@@ -6,7 +6,7 @@
 
 **Fix.** The wait is three quarters of a round, up to 5 minutes. Meanwhile the ledger asks its archives for the next round. A catch-up waits 15 s beyond a quorum, for all members.
 The longer wait must not cost a sender its slot. So the ledger keeps a forced transaction whose caller has left, and ends the wait 10 s before one would expire, though never within the first 20 s.
-A tester showed two gaps in that. One caller's repeats filled the room for such transactions, so one that finds no room now ends the wait too. And `force --wait` gave up after 30 s, so it now asks again until the expiry.
+A tester showed two gaps in that. One caller's repeats filled the room for such transactions, so one that finds no room now ends the wait too. And `force --wait` gave up after 30 s, so it now asks again until the expiry (`force_waits_for_a_ledger_that_starts_without_members`).
 
 **What stays open.** If no witness at all speaks in that time, the copy still signs again. [The specification](../docs/spec/ledger.md#what-no-design-can-know) shows why no design can avoid that while forcing needs no member.
 We did not let a catch-up wait for all members without a bound, as one dead member would then stop the network.

@@ -17,7 +17,7 @@ use crate::{
     ChainSource, Client, Error, certificates::off_thread, error::answer, ethereum::unsigned_receipt,
 };
 
-/// A ledger that has just started may wait for witnesses for 20 s before it answers (G22b).
+/// A ledger that is catching up refuses after 20 s (G22f). One that starts with no quorum may take longer (G22b).
 pub(crate) const LEDGER_TIMEOUT: Duration = Duration::from_secs(30);
 /// The interval between polls of the ledger.
 pub(crate) const POLL_EVERY: Duration = Duration::from_millis(250);

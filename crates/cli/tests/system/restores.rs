@@ -5,16 +5,20 @@ use std::{fs, time::Duration};
 use larkspur_harness::{
     cluster::Options,
     faults::{Action, Target},
-    layout::Setting,
+    layout::{Layout, Setting},
 };
 use larkspur_proof::SecretKey;
-use tokio::time::timeout;
+use tokio::{
+    net::{TcpSocket, TcpStream},
+    process::Command,
+    time::timeout,
+};
 
 use crate::{
     followers::start_follower,
     old_ledger::{ledger_with, restore, save, start_ledger},
     settlement::{fill_files, forgetful},
-    stage::{Stage, committee_of, until},
+    stage::{BINARY, Stage, committee_of, larkspur, until, within},
 };
 
 #[tokio::test]
@@ -66,4 +70,24 @@ async fn an_old_copy_waits_for_late_members_as_long_as_its_rounds_allow() {
     stage.hit_all(Action::Restart).await;
     force().await;
     assert_eq!(client.force(&first).await.unwrap(), receipt);
+}
+
+/// No member runs, so the ledger's wait after its start is longer than a client's for one answer.
+#[tokio::test]
+async fn force_waits_for_a_ledger_that_starts_without_members() {
+    let (temporary, port) = (tempfile::tempdir().unwrap(), TcpSocket::new_v4().unwrap());
+    // It stays bound, so that nobody but the ledger gets it.
+    port.set_reuseaddr(true).and_then(|()| port.bind(([127, 0, 0, 1], 0).into())).unwrap();
+    let (address, layout) = (port.local_addr().unwrap(), Layout::at(&temporary.path().join("net")));
+    let init = format!("init --dir net --base-port {}", address.port());
+    assert_eq!(larkspur(temporary.path(), &init).await.0, 0);
+    let mut ledger = Command::new(BINARY);
+    ledger.args(["ledger", "--round-seconds", "43", "--listen", &address.to_string()]);
+    ledger.arg("--committee").arg(layout.committee()).arg("--key").arg(layout.ledger_key());
+    ledger.arg("--data").arg(layout.ledger_data()).arg("--mirror").arg(layout.ledger_mirror());
+    let _ledger = ledger.kill_on_drop(true).spawn().unwrap();
+    until("it listens", async || TcpStream::connect(address).await.is_ok()).await;
+    let forced =
+        within("it is final", larkspur(layout.dir(), "force pay --ledger-only --wait")).await;
+    assert_eq!(forced.0, 0, "{forced:?}");
 }

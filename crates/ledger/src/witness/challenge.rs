@@ -9,6 +9,8 @@ use tonic::{Request, Status, metadata::MetadataMap};
 const DOMAIN: Domain = Domain::new("larkspur/witness-call/v1");
 const CHALLENGE_TRAILER: &str = "larkspur-challenge";
 const SIGNATURE_HEADER: &str = "larkspur-witness-signature";
+/// Begins the challenge of a ledger that knows drafts. It is signed with the rest, so nobody can remove it.
+const KNOWS_DRAFTS: &[u8] = b"LKDR";
 
 /// Random, and new at each start of the ledger.
 #[derive(Clone, Copy, Debug, Default)]
@@ -16,7 +18,9 @@ pub struct Challenge([u8; 16]);
 
 impl Challenge {
     pub(crate) fn random() -> Self {
-        Self(rand::random())
+        let mut bytes: [u8; 16] = rand::random();
+        bytes[..KNOWS_DRAFTS.len()].copy_from_slice(KNOWS_DRAFTS);
+        Self(bytes)
     }
 
     /// The one that the ledger has sent with this refusal, if any.
@@ -79,8 +83,10 @@ impl Challenge {
         }
         complete.write(&mut message);
         wanted.and_then(|wanted| wanted.slot).map(Position::from).write(&mut message);
-        // Without a length, so that a ledger of version 0.2.0, which sends no draft, checks the same bytes.
-        message.extend(draft);
+        // Without a length, so that a member of version 0.2.0, which has no draft, signs the same bytes.
+        if self.0.starts_with(KNOWS_DRAFTS) {
+            message.extend(draft);
+        }
         message
     }
 }
@@ -102,4 +108,24 @@ fn encode(metadata: &mut MetadataMap, name: &'static str, bytes: &[u8]) {
 
 fn decode<const N: usize>(metadata: &MetadataMap, name: &str) -> Option<[u8; N]> {
     BASE64_STANDARD.decode(metadata.get(name)?).ok()?.try_into().ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use larkspur_proof::fixtures::Fixture;
+
+    use super::*;
+
+    #[test]
+    fn a_member_signs_its_draft_only_for_a_ledger_that_reads_it() {
+        let committee = Fixture::new(4).committee;
+        let covers_draft = |challenge: Challenge| {
+            let [with, without] = ["draft", ""].map(|it| {
+                let request = v1::WitnessRequest { draft: it.into(), ..Default::default() };
+                challenge.message(&Request::new(request), &committee)
+            });
+            with != without
+        };
+        assert!(covers_draft(Challenge::random()) && !covers_draft(Challenge([7; 16])));
+    }
 }
