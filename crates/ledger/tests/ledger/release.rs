@@ -434,3 +434,21 @@ async fn a_transaction_that_a_starting_ledger_has_no_room_to_keep_is_forced_whil
     let answers = timeout(Duration::from_secs(55), copies.collect::<Vec<_>>()).await;
     assert_eq!(answers, Ok(vec![Ok(Receipt(at(1, 0))); 100]));
 }
+
+/// Member 3's draft is signed afresh, as by a first start whose clock was ahead of the second's.
+#[tokio::test]
+#[should_panic(expected = "a stale draft has taken the receipt's slot")]
+async fn known_issue_after_two_losses_a_clock_that_was_set_back_lets_a_stale_draft_win() {
+    let (mut ledger, old, mut members, rival) = after_a_loss().await;
+    let stale = &members[3].draft;
+    let fields = [&u64::MAX.to_bytes(), &stale[8..stale.len() - 64]].concat();
+    let message = [&ledger.fixture.committee.network().0[..], &fields].concat();
+    let signature = ledger.fixture.ledger.sign(Domain::new("larkspur/ledger-draft/v1"), &message);
+    members[3].draft = [fields, signature.to_bytes()].concat().into();
+
+    ledger.waits.release = A_WHILE;
+    start_on(&mut ledger, &old);
+    catch_up(&ledger, &mut members[1..]).await;
+    let found = ledger.inclusion(&rival).await;
+    assert_eq!(found, Ok(Receipt(at(1, 0))), "a stale draft has taken the receipt's slot");
+}
