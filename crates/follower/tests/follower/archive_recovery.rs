@@ -19,13 +19,13 @@ use crate::{
     stage::{Chain, Stage, eventually},
 };
 
-fn wipe(stage: &mut Stage) {
+pub fn wipe(stage: &mut Stage) {
     stage.stop();
     fs::remove_dir_all(&stage.config.data).unwrap();
 }
 
 /// Adds empty batches up to the end of the next chunk, and returns that height.
-fn add_chunk(chain: &mut Chain) -> u64 {
+pub fn add_chunk(chain: &mut Chain) -> u64 {
     let whole = Chunk::of(chain.log.last.height).next().last();
     while chain.log.last.height < whole {
         chain.add(0..0);

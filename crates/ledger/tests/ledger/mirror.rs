@@ -755,9 +755,8 @@ async fn a_directory_is_not_replaced_while_it_has_the_last_intact_copy_of_a_reco
     }
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
-async fn a_copy_with_a_hole_does_not_replace_the_last_intact_copy_of_a_batch() {
-    let [stays, moves] = DIRS;
+/// A stopped ledger whose first log file has only batches that members may have pruned.
+async fn with_an_old_log_file() -> Stage {
     let mut stage = Stage::new().await;
     // Each start begins a log file, so the first has only the batches so far.
     stage.ledger.restart();
@@ -770,6 +769,24 @@ async fn a_copy_with_a_hole_does_not_replace_the_last_intact_copy_of_a_batch() {
     }
     stage.ledger.close().await;
     stage.ledger.stop();
+    stage
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+#[should_panic(expected = "it went on without the batch")]
+async fn known_issue_an_interrupted_copy_with_the_newest_batch_replaces_a_last_intact_copy() {
+    let [stays, moves] = DIRS;
+    let mut stage = with_an_old_log_file().await;
+    fs::remove_file(stage.ledger.file(moves).join(LOG_FILE)).unwrap();
+    stage.flip(stays, 0);
+    let refusal = stage.ledger.start().expect_err("it went on without the batch").to_string();
+    assert!(refusal.contains("batch 1 is not intact"), "{refusal}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_copy_with_a_hole_does_not_replace_the_last_intact_copy_of_a_batch() {
+    let [stays, moves] = DIRS;
+    let mut stage = with_an_old_log_file().await;
     let copy = Snapshot::of(&stage.ledger);
     stage.ledger.start().unwrap();
     stage.post().await;

@@ -1,7 +1,12 @@
 //! Files that go missing while the store is open and idle (W21). The scrubber's first pass is over
 //! long before, and its next is ten minutes away.
 
-use std::{fs, path::Path, time::Duration};
+use std::{
+    fs,
+    os::unix::fs::MetadataExt,
+    path::Path,
+    time::{Duration, Instant},
+};
 
 use larkspur_proof::Height;
 use larkspur_store::{Error, Options, Store, fixtures::FailingReads};
@@ -296,6 +301,24 @@ fn closing_proofs_are_back_in_either_directory_once_the_gauge_is_0() {
         edit(&disks[side].file("closing-proofs"), |bytes| bytes[0] ^= 1);
         wait_until(|| store.reader.closing_proofs().unwrap() == [b"proofs"; 2]);
     }
+}
+
+/// Only a new file leaves a bad sector behind.
+#[test]
+#[should_panic(expected = "the unreadable file stays")]
+fn known_issue_a_member_does_not_replace_a_log_file_that_it_cannot_read() {
+    let disks = [Disk::new(), Disk::new()];
+    drop(running(&disks));
+    let options = Options { scrub_period: Duration::ZERO, ..options() };
+    let ([data, mirror], committee) = (disks.each_ref().map(Disk::path), FIXTURE.committee.clone());
+    let store = Store::open_with_mirror(data, Some(mirror), committee, options).unwrap();
+    wait_until(|| store.reader.unmirrored_batches() == 0);
+    let path = disks[1].file("000000000002.log");
+    let (file, failing) = (fs::File::open(&path).unwrap(), FailingReads::of(path, 0..u64::MAX));
+    wait_until(|| failing.has_struck());
+    let (is_replaced, struck) = (|| file.metadata().unwrap().nlink() == 0, Instant::now());
+    wait_until(|| is_replaced() || struck.elapsed() > Duration::from_secs(5));
+    assert!(is_replaced(), "the unreadable file stays");
 }
 
 /// Only the scrubber reads the mirror while the data directory is intact.

@@ -1,6 +1,8 @@
 //! Open bugs of followers, and of their clients. `docs/known-issues.md` describes each.
 
+mod archives;
 mod buckets;
+mod files;
 
 use std::{fs, time::Duration};
 
