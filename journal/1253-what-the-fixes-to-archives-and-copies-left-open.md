@@ -14,16 +14,12 @@
 | Deleted alarms and held proofs stay deleted. | [1322](1322-bug-a-refilled-mirror-lacked-the-closing-proofs.md) | Each is written once. | A running node rewrites a missing file. Alarms last. |
 | Old disks are informed by a stale or Byzantine member. | [1203](1203-bug-old-disks-contradicted-a-settled-confirmation.md) | Any answer to a start informs. | An old disk catches up before it votes. |
 | A round that is lost with a chunk stops pruning. | [1245](1245-bug-nobody-read-rounds-back-before-pruning.md) | Its digests are taken only from `headers/`. | An archive can be repaired from the ledger. |
+| A dead mount blocks a start. | [1251](1251-bug-a-hung-directory-took-the-nodes-threads.md) | The start resolves the path itself. | An archive that is down stops no member. |
 | No alert covers a watcher's archive. | A review | The rules name the follower's metrics. | Each alert fires on its fault. |
 | An unreadable log file stays. | [1320](1320-bug-a-bad-sector-passed-the-gauges-for-a-move.md) | A failed read is only counted. | Members repair themselves. |
 
-Five tests were also run without their trigger, and did not fail: both of deleted files, both of old disks once the ledger answers, and that of the lost round.
+Six tests were also run without their trigger, and did not fail: both of deleted files, both of old disks once the ledger answers, that of the dead mount, and that of the lost round.
 That one first depended on chance. It let the watcher post two chunks, so on busy cores the round sometimes settled only the second.
-
-## A bug without a test
-
-**A dead mount blocks a start** ([1251](1251-bug-a-hung-directory-took-the-nodes-threads.md)), though an archive that is down should stop no member. The call that blocks resolves a path.
-A named pipe blocks only an open, so a test needs a file system that hangs, or a shim around that call. It is known only from the code, and is listed so.
 
 ## No promise is broken
 

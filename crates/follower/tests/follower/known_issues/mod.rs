@@ -3,6 +3,7 @@
 mod archives;
 mod buckets;
 mod files;
+mod mounts;
 
 use std::{fs, time::Duration};
 
