@@ -116,12 +116,17 @@ impl Archive {
         };
         self.confirm(&chunk.batches, || self.compare(&chunk.batches)).await?;
         for closing in &*chunk.closings {
-            self.confirm(&Framed::closing(closing), || self.compare_closing(closing)).await?;
+            self.confirm_closing(closing).await?;
         }
         match headers {
             Ok(()) => Ok(()),
             Err(_) => self.confirm(&chunk.headers, || self.compare_headers(chunk)).await,
         }
+    }
+
+    /// Reads a closing proof back, after writing it again if it is missing or damaged.
+    pub async fn confirm_closing(&self, closing: &ClosingProof) -> Result<(), Error> {
+        self.confirm(&Framed::closing(closing), || self.compare_closing(closing)).await
     }
 
     /// Stores a round, once the archive has the batch that absorbs it (X5). `before` is the tree of

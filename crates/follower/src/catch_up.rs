@@ -12,7 +12,7 @@ use larkspur_base::Batches;
 use larkspur_proof::{Batch, ClosingProof, Committee, Height, Round};
 use tokio::{
     task::spawn_blocking,
-    time::{sleep, timeout},
+    time::{Instant, sleep, timeout},
 };
 
 use crate::{archiving::supply, config::Upstream, shared::Shared};
@@ -111,11 +111,9 @@ pub async fn first_height(shared: &Shared) -> Option<Height> {
     let (mut chunks, mut needed_from_ms) = (pin!(chunks), None);
     while let Some((chunk, read)) = chunks.next().await {
         let Ok(batches) = read else {
-            let supplied = supply::batches(shared, chunk.first(), Chunk::LEN as usize).await;
-            let Err(failure) = supplied else { continue };
-            // A store that is down has lost nothing.
-            archive.has(Object::Head).await.ok()?;
-            tracing::warn!(%failure, "the log begins after a chunk that the archive has lost");
+            if is_supplied(shared, archive, chunk).await? {
+                continue;
+            }
             return Some(chunk.next().first());
         };
         let last = batches.last().expect("no chunk is empty").0.header();
@@ -127,6 +125,36 @@ pub async fn first_height(shared: &Shared) -> Option<Height> {
         }
     }
     Some(Height(1))
+}
+
+/// Whether anybody has a chunk that the archive does not give. A log cannot grow backwards, so it waits
+/// for those who may. `None` if the archive does not answer.
+async fn is_supplied(shared: &Shared, archive: &Archive, chunk: Chunk) -> Option<bool> {
+    let mut next_warning = Instant::now();
+    loop {
+        let epoch = shared.known().newest().epoch();
+        let supplied = supply::batches(shared, chunk.first(), Chunk::LEN as usize).await;
+        let Err(failure) = supplied else { return Some(true) };
+        // The archive may have lost only the closing proof that the chunk needs.
+        if shared.client.refresh_committees().await.is_ok_and(|it| it.newest().epoch() > epoch) {
+            continue;
+        }
+        // A store that is down has lost nothing.
+        archive.has(Object::Head).await.ok()?;
+        // That follower may be this one, which would then wait for itself.
+        if failure.is_lasting || failure.awaits_follower {
+            tracing::warn!(%failure, "the log begins after a chunk that the archive has lost");
+            return Some(false);
+        }
+        if Instant::now() >= next_warning {
+            next_warning = Instant::now() + WARNING_PAUSE;
+            tracing::warn!(
+                %failure,
+                "the log cannot begin until the ledger and the sources answer, unless it skips history"
+            );
+        }
+        sleep(shared.config.poll_interval).await;
+    }
 }
 
 /// Resolves when it is worth calling [`first_height`] again.

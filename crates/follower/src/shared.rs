@@ -90,7 +90,7 @@ impl Shared {
         }
         let node = Node { committee, dir: data, url: &committee.file().ledger.url, member: None };
         let Base { ledger, batches } = backend.connect(node)?;
-        let log = reader.clone();
+        let (log, had_log) = (reader.clone(), reader.heights().is_some());
         Ok(Self {
             pruning: PruningGate::new(config.archive.is_some(), move |it| {
                 log.prune(it.settled, it.before_log_time_ms, it.before_expiry_ms);
@@ -111,7 +111,7 @@ impl Shared {
             is_held_up: AtomicBool::default(),
             unseen_ids_before_ms: OnceLock::new(),
             final_round: RwLock::default(),
-            archiving: config.archive.clone().map(Archiving::new).map(Arc::new),
+            archiving: config.archive.clone().map(|it| Arc::new(Archiving::new(it, had_log))),
             alarms: Alarms::open(data.join("alarms"))?,
             held: Held::open(data.join("held"), &known, MAX_HELD)?,
             shown: Mutex::default(),

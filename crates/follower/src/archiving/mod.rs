@@ -21,8 +21,8 @@ use std::{
 };
 
 use larkspur_api::uptime::Uptime;
-use larkspur_archive::{Archive, Chunk, Fault, Head};
-use larkspur_proof::{CertifiedHeader, Header, Round};
+use larkspur_archive::{Archive, Chunk, Fault, Head, Object};
+use larkspur_proof::{CertifiedHeader, ClosingProof, Header, Round};
 use parking_lot::Mutex;
 use prometheus_client::{
     metrics::{
@@ -46,6 +46,8 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(30);
 /// An archive, and how far the follower has got with it.
 pub struct Archiving {
     archive: Archive,
+    /// Whether the follower started with a log, which it may have archived before.
+    had_log: bool,
     progress: watch::Sender<Progress>,
     /// What the archive lacks, and could not be written again.
     lost: Mutex<BTreeSet<Item>>,
@@ -86,7 +88,7 @@ enum Failure {
     Archive(#[from] larkspur_archive::Error),
     #[error("a disk fails: {0}")]
     Log(#[from] Error),
-    #[error("{0} is gone. Mount its volume, or create that file to write the archive anew")]
+    #[error("{0} is missing. Mount its volume, or create that file to write the archive there")]
     Unmounted(PathBuf),
     #[error("{0}")]
     Unsupplied(#[from] Unsupplied),
@@ -111,9 +113,9 @@ impl Failure {
 }
 
 impl Archiving {
-    pub fn new(archive: Archive) -> Self {
+    pub fn new(archive: Archive, had_log: bool) -> Self {
         let (progress, lost, failures) = Default::default();
-        Self { archive, progress, lost, failures }
+        Self { archive, had_log, progress, lost, failures }
     }
 
     pub fn register_metrics(&self, shared: &Shared, registry: &mut Registry) {
@@ -178,6 +180,7 @@ impl Archiver {
             never = self.write_heads() => never,
             never = self.confirm_chunks() => never,
             never = self.scrub() => never,
+            never = self.scrub_closings() => never,
             never = self.retry_lost() => never,
         }
     }
@@ -218,7 +221,8 @@ impl Archiver {
         loop {
             self.shared.alarms.until_decided().await;
             let guarded = async {
-                self.shared.off_thread(|shared| Ok(volume::check(&shared.config))).await??;
+                let had_log = self.archiving.had_log;
+                self.shared.off_thread(move |it| Ok(volume::check(&it.config, had_log))).await??;
                 attempt().await
             };
             let failure = match guarded.await {
@@ -226,6 +230,13 @@ impl Archiver {
                 Err(failure) => failure,
             };
             self.report(&failure);
+            if let Some(closing) = self.closing_that_mends(&failure) {
+                match self.archive().confirm_closing(&closing).await {
+                    // The next attempt may need the next epoch's.
+                    Ok(()) => pause = self.shared.config.poll_interval,
+                    Err(error) => self.report(&error.into()),
+                }
+            }
             if let Failure::Archive(larkspur_archive::Error {
                 fault: Fault::Rival(rival), ..
             }) = failure
@@ -236,6 +247,18 @@ impl Archiver {
             sleep(pause).await;
             pause = LONGEST_PAUSE.min(pause * 2);
         }
+    }
+
+    /// The follower's own copy, if the attempt failed because the archive has lost a closing proof.
+    fn closing_that_mends(&self, failure: &Failure) -> Option<ClosingProof> {
+        let Failure::Archive(error) = failure else { return None };
+        let Object::Epoch(epoch) = error.object else { return None };
+        self.own_closing(epoch).filter(|_| error.fault.is_repairable())
+    }
+
+    fn own_closing(&self, epoch: u64) -> Option<ClosingProof> {
+        let known = self.shared.known();
+        known.closings_from(epoch).first().filter(|it| it.header().epoch == epoch).cloned()
     }
 
     fn report(&self, failure: &Failure) {

@@ -26,6 +26,7 @@ const ROUND_TIMEOUT: Duration = Duration::from_secs(120);
 /// What is checked and repaired as a whole.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Item {
+    Epoch(u64),
     Chunk(Chunk),
     Round(Round),
 }
@@ -45,6 +46,22 @@ impl Archiver {
                     Some(before) => self.scrub_one(Item::Round(Round(before).next())).await,
                     None if progress.awaits_backfill(Chunk(number)) => {}
                     None => self.scrub_one(Item::Chunk(Chunk(number))).await,
+                }
+            }
+        }
+    }
+
+    /// Nobody can verify a chunk without the closing proofs before it, so those do not wait for a pass.
+    pub(super) async fn scrub_closings(&self) -> Infallible {
+        loop {
+            sleep(self.shared.config.poll_interval * PAUSE_POLLS).await;
+            let (progress, known) = (self.archiving.progress.borrow().clone(), self.shared.known());
+            let Some(newest) = &progress.newest else { continue };
+            for closing in known.closings_from(known.pinned().epoch()) {
+                let (epoch, height) = (closing.header().epoch, closing.header().height);
+                if height <= newest.header.height && !progress.awaits_backfill(Chunk::of(height)) {
+                    self.scrub_one(Item::Epoch(epoch)).await;
+                    sleep(self.shared.config.poll_interval).await;
                 }
             }
         }
@@ -71,6 +88,7 @@ impl Archiver {
                     Ok(bytes)
                 }
                 Err(failure) if is_rival(&failure) => Err(failure),
+                Err(failure) if self.closing_that_mends(&failure).is_some() => Err(failure),
                 Err(failure) => {
                     // This fails if the whole store is down, which says nothing of the item.
                     self.archive().has(Object::Head).await?;
@@ -86,17 +104,21 @@ impl Archiver {
     /// Returns the length of the batches that were good.
     async fn check_and_repair(&self, item: Item) -> Result<u64, Failure> {
         let checked = match item {
+            Item::Epoch(epoch) => self.archive().closing_proof(epoch).await.map(|_| 0),
             Item::Chunk(chunk) => {
                 let batches = self.archive().verified_chunk(chunk).await;
                 batches.map(|it| it.iter().map(|&(_, bytes)| u64::from(bytes)).sum())
             }
             Item::Round(round) => self.archive().round(round).await.map(|_| 0),
         };
-        match checked {
-            Err(error) if error.fault.is_repairable() => {}
+        let failure = match checked {
+            Err(error) if error.fault.is_repairable() => Failure::from(error),
             checked => return Ok(checked?),
-        }
+        };
         match item {
+            // `until_done` writes closing proofs.
+            Item::Epoch(_) => return Err(failure),
+            _ if self.closing_that_mends(&failure).is_some() => return Err(failure),
             Item::Chunk(chunk) => {
                 let _alone = self.repairing.write().await;
                 self.confirm(chunk).await?;
@@ -125,6 +147,7 @@ impl Archiver {
             lost.insert(item);
         }
         let object = match item {
+            Item::Epoch(epoch) => Object::Epoch(epoch),
             Item::Chunk(chunk) => Object::Batches(chunk),
             Item::Round(round) => Object::Round(round),
         };

@@ -20,6 +20,8 @@ pub struct Unsupplied {
     ledger: Refusal,
     /// The ledger answered, and most sources said that they have pruned it.
     pub is_lasting: bool,
+    /// The same, but a follower is in the ledger's place, and said that it is behind.
+    pub awaits_follower: bool,
 }
 
 /// Exactly `count` verified batches from `from` on. The ledger is asked first, as it has no losing
@@ -65,7 +67,10 @@ async fn some(shared: &Shared, from: Height, count: usize) -> Result<Vec<Batch>,
     let is_pruned = sources.is_empty() || pruned.count() * 2 > sources.len();
     let lacks_it = [Code::Pruned, Code::NotFound, Code::Internal, Code::BadData];
     let is_lasting = is_pruned && lacks_it.contains(&ledger.code);
-    Err(Unsupplied { height: from, ledger, is_lasting })
+    let awaits_follower = is_pruned
+        && shared.config.committee.file().ledger.contract().is_some()
+        && [Code::CatchingUp, Code::Stalled].contains(&ledger.code);
+    Err(Unsupplied { height: from, ledger, is_lasting, awaits_follower })
 }
 
 /// The batches before the first failure, or that failure if there are none.

@@ -11,7 +11,8 @@ const MARKER: &str = "mounted";
 const RECORD: &str = "archive-marker";
 
 /// Marks the archive's directory on first use, and from then on fails if the marker is gone. It blocks.
-pub fn check(config: &Config) -> Result<(), Failure> {
+/// If the follower `had_log`, its archive may be elsewhere, so an empty place is not marked.
+pub fn check(config: &Config, had_log: bool) -> Result<(), Failure> {
     let Some(directory) = &config.archive_directory else { return Ok(()) };
     let failed = |error| Error::File(directory.clone(), error);
     let (marker, record) =
@@ -23,6 +24,9 @@ pub fn check(config: &Config) -> Result<(), Failure> {
         Ok(recorded) if recorded == name => Err(Failure::Unmounted(marker)),
         Err(error) if error.kind() != ErrorKind::NotFound => Err(Error::File(record, error).into()),
         _ => {
+            if had_log && !is_marked && !directory.join("headers").try_exists().map_err(failed)? {
+                return Err(Failure::Unmounted(marker));
+            }
             files::write(directory, MARKER, b"")?;
             Ok(files::write(&config.data, RECORD, name)?)
         }

@@ -3,6 +3,7 @@
 mod applications;
 mod archive;
 mod archive_recovery;
+mod archive_start;
 mod committee;
 mod epochs;
 mod known_issues;

@@ -38,6 +38,8 @@ pub struct Script {
     pub hangs: Option<std::sync::Arc<()>>,
     /// How many feeds it has been asked for.
     pub feeds: std::sync::Arc<AtomicUsize>,
+    /// The heights whose headers it has been asked for.
+    pub asked: std::sync::Arc<std::sync::Mutex<Vec<usize>>>,
 }
 
 #[derive(Clone)]
@@ -109,6 +111,7 @@ impl Forensics for Scripted {
         request: Request<v1::HeaderRequest>,
     ) -> Result<Response<v1::HeaderResponse>> {
         let (height, script) = (request.into_inner().height as usize, self.script.borrow());
+        script.asked.lock().unwrap().push(height);
         if height <= script.pruned {
             return Err(Code::Pruned.into());
         }

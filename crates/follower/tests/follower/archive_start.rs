@@ -1,0 +1,105 @@
+//! A follower starts beside an archive that is damaged, or is not there.
+
+use std::{fs, sync::Arc};
+
+use larkspur_archive::{Archive, Chunk, Object, fixtures::FaultyStore};
+use larkspur_follower::Role;
+use larkspur_proof::{ClosingProof, Height};
+
+use crate::{
+    archive::{archive, archiving, fill, grow, until_metric, until_whole},
+    member::Script,
+    stage::{Chain, Stage, eventually},
+};
+
+/// The follower keeps everything. It does not post, so the ledger has no batch.
+async fn keeping() -> (Stage, Chain, Arc<FaultyStore>) {
+    let (mut stage, chain, store) = archiving().await;
+    (stage.config.role, stage.config.retention) = (Role::Follower, None);
+    (stage, chain, store)
+}
+
+#[tokio::test]
+async fn a_wiped_follower_repairs_the_closing_proof_that_the_archives_end_needs() {
+    let (mut stage, mut ours, store) = keeping().await;
+    stage.hand_over(grow(&mut ours, 10), 4..8).await;
+    // Scripted members serve no closing proofs, and the ledger does.
+    stage.settle(&ours).await;
+    // The same headers, with other signers.
+    fill(archive(&stage), grow(&mut ours.fork(), 64)).await;
+    store.poke(Object::Epoch(1), Some("rotten".into())).await;
+    stage.serve(0..8, grow(&mut ours, 100));
+    stage.start();
+    until_whole(&stage, 96).await;
+    assert_eq!(stage.status().await["oldest_height"], 1);
+}
+
+/// Members 0 to 3 hand over in the first chunk, whose batches nobody has any more.
+pub async fn with_a_lost_closing_batch() -> (Stage, Chain, Arc<FaultyStore>) {
+    let (mut stage, mut chain, store) = keeping().await;
+    stage.hand_over(grow(&mut chain, 31), 4..8).await;
+    fill(archive(&stage), grow(&mut chain, 100)).await;
+    store.poke(Object::Batches(Chunk(0)), None).await;
+    stage.script(0..8, Script { chain: chain.batches.clone(), pruned: 32, ..Script::default() });
+    stage.config.read_archive = stage.config.archive.clone();
+    stage.start();
+    let joiners = chain.fixture.committee.file().members.iter().map(|it| it.url.as_str());
+    stage.until_status("sources_answering", joiners.collect()).await;
+    until_metric(&stage, "archive_unrepaired", 1).await;
+    (stage, chain, store)
+}
+
+#[tokio::test]
+async fn a_lost_closing_proof_is_written_again_though_nobody_has_its_batch() {
+    let (mut stage, chain, store) = with_a_lost_closing_batch().await;
+    for restarts in [false, true] {
+        if restarts {
+            stage.stop();
+        }
+        store.poke(Object::Epoch(1), None).await;
+        if restarts {
+            // A new process remembers no committee of the archive's.
+            stage.config.archive = Some(Archive::new(store.clone(), stage.committee.clone()));
+            stage.start();
+        }
+        let read = async || archive(&stage).closing_proof(1).await.ok();
+        let written = eventually("the closing proof is back", read).await;
+        assert_eq!(Some(written), ClosingProof::of(&chain.batches[31]));
+    }
+}
+
+#[tokio::test]
+async fn a_wiped_follower_gives_up_no_history_that_its_sources_may_yet_supply() {
+    let (mut stage, mut chain, store) = keeping().await;
+    fill(archive(&stage), grow(&mut chain, 100)).await;
+    store.poke(Object::Batches(Chunk(1)), None).await;
+    let starting = Script::default();
+    stage.script(0..4, starting.clone());
+    stage.start();
+    let refused = || starting.asked.lock().unwrap().iter().filter(|&&it| it == 33).count();
+    eventually("it asks for the lost chunk", async || (refused() >= 4).then_some(())).await;
+    stage.serve(0..4, &chain);
+    stage.until_height(Height(100)).await;
+    assert_eq!(stage.status().await["oldest_height"], 1);
+    until_whole(&stage, 96).await;
+}
+
+/// 0.2.0 left a log, and neither a marker nor a record of one.
+#[tokio::test]
+async fn a_follower_with_a_log_marks_only_a_directory_that_holds_an_archive() {
+    let ((mut stage, mut chain, _), volume) = (keeping().await, tempfile::tempdir().unwrap());
+    stage.serve(0..4, grow(&mut chain, 40));
+    stage.start();
+    until_whole(&stage, 32).await;
+    stage.config.archive_directory = Some(volume.path().into());
+    stage.start();
+    let is_marked = || volume.path().join("mounted").exists();
+    let has_tried = async || is_marked() || stage.metric("archive_failures_total").await > 0;
+    eventually("it looks at the directory", async || has_tried().await.then_some(())).await;
+    assert!(!is_marked());
+
+    fs::create_dir(volume.path().join("headers")).unwrap();
+    stage.serve(0..4, grow(&mut chain, 64));
+    until_whole(&stage, 64).await;
+    assert!(is_marked());
+}
