@@ -569,6 +569,7 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [1346](1346-bug-a-market-maker-deleted-anothers-outbox.md) The outbox is locked.
 - [1347](1347-bug-on-ethereum-the-market-maker-reported-no-fate.md) It takes a node and a follower of its own.
 - [1348](1348-bug-a-moved-ledger-was-never-found.md) Clients ask the members where a silent ledger is.
+- [1399](1399-what-the-fixes-after-0-2-0-cost.md) What the fixes after 0.2.0 cost without faults.
 
 ## The old words
 
