@@ -10,6 +10,16 @@
 
 **Not covered.** A copy that has the newest batch and an older hole still looks like damage to both directories. That takes an interrupted copy of a ledger that has stopped or gets no posts.
 
-**The fault player** no longer waits for `unscrubbed` before it replaces a disk of the ledger. It keeps the old contents until the ledger answers, and puts them back if the start is refused. It still waits before it damages or deletes files in place, which nobody could undo.
+**The fault player** has a new episode, `mirror_replaced_beside_rot`, which replaces a disk with no wait for a scrub, and requires the refusal. We first built that into the old episodes, and a second reader found them weaker for it:
+they excused any refusal, and each seed played other faults. So those are unchanged. They still wait for `unscrubbed`, because they destroy a disk, and rot in the other would then be a second fault.
 
 **Tests.** `a_copy_with_a_hole_does_not_replace_the_last_intact_copy_of_a_batch` and `a_directory_is_not_replaced_while_it_has_the_last_intact_copy_of_a_record`.
+
+## What that missed
+
+An independent tester found two more moves that passed. Each test failed without its fix.
+
+- The store that stayed had no batch at all, so neither store was the shorter. A directory that lacks the later headers now counts as new too (`a_directory_is_not_replaced_while_the_other_has_no_batch_at_all`).
+- A copy had only `batches`, whose commit point made the start skip all earlier records. A file that ends before that point is now compared from its first record (`a_copy_that_has_only_the_batches_is_not_filled_from_a_rotten_file`).
+
+The tester also lost one directory while a header had rotted in the other. The ledger then does not start, even on the operator's word. That is damage to both directories, which takes a restore from an archive.

@@ -145,14 +145,15 @@ fn compare(
     shared: CommitPoint,
 ) -> Result<[Range<u64>; 3], DiskError> {
     let start_of_last = |count: u64, bytes| count.saturating_sub(1).saturating_mul(bytes);
-    let from_round = start_of_last(shared.round.0, ROUND_BYTES);
-    let to_round = rounds.rounds.find_end(from_round, 0)?;
+    let compare_from = |file: &Mirror, offset: u64| {
+        let ends_sooner = file.only_copy_at(offset.saturating_sub(1))?.is_some();
+        let start = if ends_sooner { 0 } else { offset };
+        Ok::<_, DiskError>(start..file.find_end(start, 0)?)
+    };
+    let of_rounds = compare_from(&rounds.rounds, start_of_last(shared.round.0, ROUND_BYTES))?;
     let last = (shared.round > Round(0)).then(|| rounds.record(shared.round)).transpose()?;
-    let from_forced = last.map_or(0, |last| last.forced_end);
-    let to_forced = rounds.forced.find_end(from_forced, 0)?;
-    let from_header = start_of_last(shared.posted.0, HEADER_BYTES);
-    let to_header = headers.find_end(from_header, 0)?;
-    Ok([from_round..to_round, from_forced..to_forced, from_header..to_header])
+    let of_forced = compare_from(&rounds.forced, last.map_or(0, |last| last.forced_end))?;
+    Ok([of_rounds, of_forced, compare_from(headers, start_of_last(shared.posted.0, HEADER_BYTES))?])
 }
 
 /// The directory that saved `point` gave receipts for the round after it. If the other directory

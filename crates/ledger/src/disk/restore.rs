@@ -10,7 +10,7 @@ use larkspur_store::{Damage, Error, Opening, Options, Outline, Reader, ResumesFr
 
 use super::{
     CommitPoint, DiskError,
-    batches::HeaderRecord,
+    batches::{HEADER_BYTES, HeaderRecord},
     last_copy::LastCopies,
     mirror::Mirror,
     stores::{self, StoreCopy, Stores},
@@ -79,7 +79,8 @@ pub(super) fn open_stores(
         return Ok([first, second]);
     }
     let (source_end, source_path) = (first.newest(), first.path.clone());
-    if second.newest() < source_end && source_end < posted {
+    let one_lacks_later_headers = headers.only_copy_at(source_end.0 * HEADER_BYTES)?.is_some();
+    if source_end < posted && (second.newest() < source_end || one_lacks_later_headers) {
         last_copies.may_pass_over(&source_path, source_end.next())?;
     }
     let (source, mut shorter) = (first.open(headers, posted, point)?, second);

@@ -800,6 +800,39 @@ async fn a_copy_with_a_hole_does_not_replace_the_last_intact_copy_of_a_batch() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_directory_is_not_replaced_while_the_other_has_no_batch_at_all() {
+    let [stays, moves] = DIRS;
+    let mut stage = with_rot_in_an_old_batch(stays).await;
+    stage.remove(moves);
+    stage.remove(&format!("{stays}/batches"));
+    fs::create_dir(stage.ledger.file(stays).join("batches")).unwrap();
+    for _ in 0..2 {
+        assert!(matches!(stage.ledger.start(), Err(ServiceError::Disk(DiskError::LastCopy(..)))));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_copy_that_has_only_the_batches_is_not_filled_from_a_rotten_file() {
+    for name in ["headers", "rounds", "forced"] {
+        let ([stays, copy], mut stage) = (DIRS, Stage::new().await);
+        stage.play_round().await;
+        stage.play_round().await;
+        for inbox in &stage.rounds {
+            stage.ledger.post(&[&stage.log.absorb(now_ms(), inbox, Vec::new())]).await.unwrap();
+        }
+        stage.ledger.close().await;
+        stage.ledger.stop();
+        fs::remove_file(stage.ledger.file(copy).join(name)).unwrap();
+        edit(&stage.ledger, &format!("{stays}/{name}"), |bytes| bytes[40] ^= 1);
+        let started = stage.ledger.start();
+        assert!(
+            matches!(started, Err(ServiceError::Disk(DiskError::LastCopy(..)))),
+            "{name}: {started:?}"
+        );
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn an_operator_can_say_for_one_start_that_the_other_directory_is_lost() {
     let [stays, lost] = DIRS;
     let mut stage = with_rot_in_an_old_batch(stays).await;
