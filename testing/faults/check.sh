@@ -84,6 +84,7 @@ declare -A runs=(
   # Members with mirrors. In the first, every node loses one of its two disks, again and again.
   [member-mirrors]="$pruning --mirrors --seconds 330 --round-seconds 1 --gap-seconds 0.5 --episodes
                     mirror_all_lose_data,mirror_deleted_while_running,mirror_mixed,mirror_damage,mirror_all_lose_mirrors,mirror_stale_files"
+  [replaced-disk]="$pruning --mirrors --seconds 90 --round-seconds 1 --gap-seconds 0.5 --episodes mirror_replaced_beside_rot"
   [four-with-mirrors]="--members 4 --mirrors --seconds 800 --rate 12000 --term-ms 1000 --overload 100000 $brisk"
 
   # The upgrade. $RELEASED_BIN is the released larkspur. Each build needs its larkspur-payments beside it.

@@ -2,9 +2,6 @@
 
 No node loses more than one of its two disks at a time. The audit is told only of kills and
 restarts, so it excuses nothing that is lost.
-
-The ledger's disk is replaced as the manual says: its old contents are kept until the ledger
-answers, and put back if it refuses to start without them.
 """
 
 # The rest of the player has no annotations.
@@ -17,7 +14,7 @@ from collections.abc import Callable
 from random import Random
 
 from cluster import Cluster
-from disk import Disk, damage
+from disk import Disk, damage, flip_bit
 from episodes import Episodes
 from node import Node
 from system import http
@@ -27,6 +24,8 @@ Fault = Callable[[Disk, Random], list[str]]
 DATA, MIRROR = 0, 1
 # A missing copy must be noticed within a minute, and these logs are short.
 REPAIR_SECONDS = 60
+# Within the first record of the ledger's file `headers`.
+FIRST_HEADER_BYTE = 40
 
 
 def spare(_disk: Disk, _random: Random) -> list[str]:
@@ -67,22 +66,22 @@ def mix_with_old(disk: Disk, random: Random) -> list[str]:
     return [f"{shutil.copyfile(old, path).name} stale" for old, path in pairs if old.exists()]
 
 
-def lacking(cluster: Cluster, node: Node, must_be_scrubbed: bool) -> float:
+def lacking(cluster: Cluster, node: Node) -> float:
     """How much the node says that it has in one copy only, or 1 if it does not answer."""
-    names = "unmirrored_batches"
-    if node is cluster.ledger:
-        names = "ledger_missing_copies|ledger_damaged_batches"
-        names += "|ledger_unscrubbed" if must_be_scrubbed else ""
+    names = (
+        "ledger_missing_copies|ledger_damaged_batches|ledger_unscrubbed"
+        if node is cluster.ledger
+        else "unmirrored_batches"
+    )
     found = re.findall(rf"^larkspur_(?:{names}) (\S+)", http(f"{node.admin}/metrics")[1], re.M)
     return sum(map(float, found)) if found else 1
 
 
 class MirrorEpisodes(Episodes):
-    def _await_both_copies(self, must_be_scrubbed: bool = False) -> None:
+    def _await_both_copies(self) -> None:
         """As the runbook has an operator do before the next disk goes."""
         end = time.time() + REPAIR_SECONDS
-        nodes = [*self.c.members, self.c.ledger]
-        while late := [it.name for it in nodes if lacking(self.c, it, must_be_scrubbed)]:
+        while late := [it.name for it in [*self.c.members, self.c.ledger] if lacking(self.c, it)]:
             if time.time() > end:
                 self.failures.append(f"{', '.join(late)} had one copy for {REPAIR_SECONDS} s")
                 return
@@ -93,10 +92,7 @@ class MirrorEpisodes(Episodes):
         c, pick = self.c, self.random
         assert self.args.mirrors, "this episode needs --mirrors"
         nodes = [*c.members, c.ledger]
-        plan = {node: pick.choice(faults) for node in nodes}
-        is_replaced = plan[c.ledger][0] in (wipe, roll_back)
-        # Damage cannot be undone. With earlier damage unrepaired, both disks would be faulty.
-        self._await_both_copies(must_be_scrubbed=not is_replaced)
+        self._await_both_copies()
         if fresh := [
             it
             for it in nodes
@@ -112,11 +108,10 @@ class MirrorEpisodes(Episodes):
         c.kill(c.nodes, pick.random() < 0.7)
         c.slow_syncs(c.members, 0)
 
+        plan = {node: pick.choice(faults) for node in nodes}
+
         def strike(node: Node) -> list[str]:
             fault, side = plan[node]
-            if node is c.ledger and is_replaced and not node.replaced_disk:
-                node.disks[side].displace()
-                node.replaced_disk = node.disks[side]
             notes = fault(node.disks[side], pick)
             node.disks[side].sync()
             self.detail += f"{node.name}: {fault.__name__} {node.disks[side].root.name}. "
@@ -166,7 +161,7 @@ class MirrorEpisodes(Episodes):
         """Each running node loses one disk's files. Once all say they are whole, the other goes."""
         side = self.random.choice([DATA, MIRROR])
         nodes = [*self.c.members, self.c.ledger]
-        self._await_both_copies(must_be_scrubbed=True)
+        self._await_both_copies()
         self.c.play("damage_disk", nodes)
         for node in nodes:
             for path in node.disks[side].files():
@@ -174,3 +169,22 @@ class MirrorEpisodes(Episodes):
         # The ledger's stores count their lost batches only at their next check.
         time.sleep(3)
         self._lose_one_disk_each([(wipe, 1 - side)], 0)
+
+    def mirror_replaced_beside_rot(self) -> None:
+        """A disk of the ledger is replaced with no wait for a scrub, and the other has unseen rot.
+
+        The ledger must refuse to start until the old disk is back.
+        """
+        c, side = self.c, self.random.choice([DATA, MIRROR])
+        replaced, staying = c.ledger.disks[side], c.ledger.disks[1 - side]
+        c.kill([c.ledger])
+        flip_bit(staying.data / "headers", FIRST_HEADER_BYTE)
+        staying.sync()
+        replaced.displace()
+        replaced.wipe()
+        c.ledger.replaced_disk, refusals = replaced, c.ledger.refused_disks
+        c.restart([c.ledger])
+        c.wait_ready([c.ledger], 60)
+        if c.ledger.refused_disks == refusals:
+            self.failures.append("the ledger gave up the last copy of a header")
+        self._await_both_copies()

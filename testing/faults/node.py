@@ -49,6 +49,7 @@ class Node:
         self.lacks_safety_state = False
         # A disk whose old contents are kept until the node answers, and put back if it refuses to start.
         self.replaced_disk = None
+        self.refused_disks = 0
         # Of the running process, and the sums of those before it.
         self.counters, self.earlier_counters = Counter(), Counter()
         self.max_rss_mib = 0
@@ -123,6 +124,7 @@ class Node:
                         # It is still down from the kill before, so the audit needs no event.
                         self.replaced_disk.restore()
                         self.replaced_disk = None
+                        self.refused_disks += 1
                     else:
                         self.log("exit", status=status)
                 if self.restart_at and time.time() > self.restart_at:
