@@ -22,3 +22,5 @@ We had taken a call's end for the end of its memory. Any request of any of our R
 
 So each channel now counts the bytes of requests that it still holds, and begins no call beyond 32 MiB. That costs two small allocations for a call, and one for each message.
 `a_server_that_answers_without_reading_cannot_pile_up_requests` shows it: without the count, all 20 posts are held.
+
+A second tester left the last byte of each small ask unread. Each counted as 7 bytes and held 10 KiB, so members grew by 1 MiB a second. A request now also counts for 16 KiB, and the same test has that case.

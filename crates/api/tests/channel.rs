@@ -34,24 +34,27 @@ async fn a_status_whose_details_are_not_base64_is_still_just_a_refusal() {
 }
 
 /// The server neither reads a request nor resets its stream, so its bytes stay in the client's connection.
-#[tokio::test]
-async fn a_server_that_answers_without_reading_cannot_pile_up_requests() {
-    const POST_MIB: usize = 8;
+async fn requests_held_unread(posts: usize, post_bytes: usize) -> usize {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let mut ledger = ledger_client(&format!("http://{}", listener.local_addr().unwrap())).unwrap();
     let mut unread = Vec::new();
     let serving = async {
         let socket = listener.accept().await.unwrap().0;
-        let mut connection = h2::server::handshake(socket).await.unwrap();
-        while let Some(Ok((request, mut respond))) = connection.accept().await {
+        socket.set_nodelay(true).unwrap();
+        let mut connection = h2::server::Builder::new()
+            .initial_window_size(0)
+            .handshake::<_, &[u8]>(socket)
+            .await
+            .unwrap();
+        while let Some((request, mut respond)) = connection.accept().await.transpose().unwrap() {
             let answer = tonic::Status::from(Code::Gap).into_http::<()>();
             respond.send_response(answer, true).unwrap();
             unread.push(request);
         }
     };
     let posting = async {
-        for _ in 0..20 {
-            let batches = vec![vec![0; POST_MIB << 20].into()];
+        for _ in 0..posts {
+            let batches = vec![vec![0; post_bytes].into()];
             ledger.post(v1::PostRequest { batches, newest_height: 0 }).await.unwrap_err();
         }
     };
@@ -59,5 +62,13 @@ async fn a_server_that_answers_without_reading_cannot_pile_up_requests() {
         () = serving => panic!("the connection has ended"),
         () = posting => {}
     }
-    assert!((1..=48 / POST_MIB).contains(&unread.len()), "it holds {} requests", unread.len());
+    unread.len()
+}
+
+#[tokio::test]
+async fn a_server_that_answers_without_reading_cannot_pile_up_requests() {
+    for (posts, post_bytes, most) in [(20, 8 << 20, 6), (3_000, 1, 2_100)] {
+        let held = requests_held_unread(posts, post_bytes).await;
+        assert!((1..=most).contains(&held), "it holds {held} requests");
+    }
 }
