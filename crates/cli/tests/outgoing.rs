@@ -19,6 +19,7 @@ use axum::{
     http::StatusCode,
     response::{IntoResponse, Redirect},
 };
+use larkspur_api::dial::{self, NameServer};
 use larkspur_ethereum::{Ethereum, contract_for};
 use larkspur_proof::{Committee, fixtures::Fixture};
 use tokio::{net::TcpListener, process::Command, runtime, task::spawn_blocking, time::timeout};
@@ -135,4 +136,23 @@ async fn an_object_store_cannot_redirect_its_client_and_no_variable_names_a_prox
         assert!(requests.load(SeqCst) > 0);
         assert_eq!(status.code(), Some(1));
     }
+}
+
+/// It is one test, as a process has one set of name servers.
+#[tokio::test]
+async fn a_slow_name_is_waited_for_and_an_address_that_hangs_does_not_hide_the_next() {
+    let slow = NameServer::taking(Duration::from_millis(1_250)).await;
+    let fast = NameServer::start().await;
+    dial::set_name_servers(vec![fast.address, slow.address]);
+    let port = serve(StatusCode::OK).await.0.port();
+    let _hung = TcpListener::bind(("127.0.0.46", port)).await.unwrap();
+    slow.set("slow.test", &["127.0.0.1"]);
+    fast.set("balanced.test", &["127.0.0.46", "127.0.0.1"]);
+
+    let client = larkspur_http::client("http", TIMEOUT).unwrap();
+    client.get(format!("http://slow.test:{port}")).send().await.expect("it gave up on the name");
+    let client = larkspur_http::client("http", Duration::from_secs(1)).unwrap();
+    let url = format!("http://balanced.test:{port}");
+    let answered = async { while client.get(&url).send().await.is_err() {} };
+    timeout(TIMEOUT / 3, answered).await.expect("it keeps to the address that hangs");
 }

@@ -1,6 +1,9 @@
 //! The HTTP client for Ethereum nodes and object stores. Clippy forbids making one anywhere else.
 
-use std::{net::SocketAddr, time::Duration};
+use std::{
+    net::SocketAddr,
+    time::{Duration, Instant},
+};
 
 pub use reqwest::{Client, Error};
 use reqwest::{
@@ -8,7 +11,10 @@ use reqwest::{
     redirect,
 };
 
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+/// Enough for a lost query to be sent again.
+const LOOK_UP_TIMEOUT: Duration = Duration::from_secs(8);
+/// It includes the look-up.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A client for URLs with this scheme, `http` or `https`. `timeout` is for a whole request.
 ///
@@ -23,18 +29,26 @@ pub fn client(scheme: &str, timeout: Duration) -> Result<Client, Error> {
         .no_proxy()
         // In HTTP/2 a timeout ends only its own stream, and a stalled connection stays in use.
         .http1_only()
-        .dns_resolver(Names);
+        .dns_resolver(Names { made_at: Instant::now(), timeout });
     // Plain HTTP must work on a system that has no trusted roots.
     if scheme == "http" { builder.tls_certs_only([]) } else { builder.https_only(true) }.build()
 }
 
 /// The library's own look-ups would block threads that a node's disk and peers need.
-struct Names;
+struct Names {
+    made_at: Instant,
+    timeout: Duration,
+}
 
 impl Resolve for Names {
     fn resolve(&self, name: Name) -> Resolving {
+        // So a call that follows a timeout begins at another address than the one that may hang.
+        let turn = self.made_at.elapsed().div_duration_f64(self.timeout) as usize;
         Box::pin(async move {
-            let addresses = larkspur_api::dial::addresses(name.as_str()).await?;
+            let mut addresses =
+                larkspur_api::dial::addresses_within(name.as_str(), LOOK_UP_TIMEOUT).await?;
+            let first = turn % addresses.len();
+            addresses.rotate_left(first);
             // The library puts the URL's port in the place of 0.
             Ok(Box::new(addresses.into_iter().map(|ip| SocketAddr::new(ip, 0))) as Addrs)
         })

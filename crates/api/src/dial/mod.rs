@@ -12,7 +12,7 @@ use tokio::time::sleep;
 
 #[cfg(feature = "fixtures")]
 pub use self::fixture::NameServer;
-pub use self::names::{addresses, set_name_servers};
+pub use self::names::{addresses, addresses_within, set_name_servers};
 
 /// The next address is tried after this long, or as soon as an attempt fails (RFC 8305).
 const ATTEMPT_DELAY: Duration = Duration::from_millis(250);

@@ -68,6 +68,11 @@ pub fn set_name_servers(servers: Vec<SocketAddr>) {
 
 /// At least one address of `host`.
 pub async fn addresses(host: &str) -> io::Result<Vec<IpAddr>> {
+    addresses_within(host, FIRST_ANSWER_TIME).await
+}
+
+/// The same, for a caller that can wait longer while no address is known.
+pub async fn addresses_within(host: &str, first_answer_time: Duration) -> io::Result<Vec<IpAddr>> {
     let thread = THREAD.as_ref().map_err(|error| io::Error::other(error.to_string()))?;
     let known = NAMES.lock().entry(host.to_owned()).or_default().clone();
     if known.send_if_modified(Known::begin_if_due) {
@@ -77,7 +82,7 @@ pub async fn addresses(host: &str) -> io::Result<Vec<IpAddr>> {
             known.send_modify(|known| known.end(answer));
         });
     }
-    let (patience, mut changes) = (known.borrow().patience(), known.subscribe());
+    let (patience, mut changes) = (known.borrow().patience(first_answer_time), known.subscribe());
     _ = timeout(patience, changes.wait_for(|known| !known.is_under_way)).await;
     let known = known.borrow();
     if known.addresses.is_empty() {
@@ -106,10 +111,10 @@ impl Known {
     }
 
     /// How long to wait for a look-up that is under way.
-    fn patience(&self) -> Duration {
+    fn patience(&self, first_answer_time: Duration) -> Duration {
         match self.began.filter(|_| !self.addresses.is_empty()) {
             Some(began) => NEWER_ANSWER_TIME.saturating_sub(began.elapsed()),
-            None => FIRST_ANSWER_TIME,
+            None => first_answer_time,
         }
     }
 }
