@@ -9,3 +9,6 @@
 **Cost.** Each look-up by id that is not final calls the Ethereum node, and fails if that is down.
 
 **Test.** `a_lying_follower_cannot_withhold_a_forced_proof`.
+
+An independent tester then found that `fate --own-follower` failed at that follower's status, before it asked the contract. The status now matters only if nothing is found
+(`ones_own_follower_that_is_down_does_not_withhold_a_forced_proof`).

@@ -148,7 +148,12 @@ impl Client {
         let (round, inclusion) = if transaction.is_ledger_only() {
             (node.newest().await?.map(RoundHeader::unsigned), self.forced_inclusion(id).await?)
         } else if options.is_own_follower && options.ledger_url.is_some() {
-            (self.ledger_status().await?.final_round, self.ledger_inclusion(Key::Id(id)).await?)
+            let status = self.ledger_status().await;
+            match self.ledger_inclusion(Key::Id(id)).await? {
+                None => (status?.final_round, None),
+                // The contract gives a forced proof even while the follower is down.
+                found => (None, found),
+            }
         } else {
             (None, self.ledger_inclusion(Key::Id(id)).await?)
         };

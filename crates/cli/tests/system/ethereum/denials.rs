@@ -160,3 +160,21 @@ async fn a_follower_with_no_member_denies_nothing_while_its_node_gets_no_new_blo
     })
     .await;
 }
+
+#[tokio::test]
+async fn ones_own_follower_that_is_down_does_not_withhold_a_forced_proof() {
+    let (_seats, bare) = (seats(1).await, Bare::deploy().await);
+    let expiry_ms = (UNIX_EPOCH.elapsed().unwrap() + Duration::from_secs(200)).as_millis() as u64;
+    let (exit, committee) = (bare.first.transaction(0, expiry_ms), &bare.first.committee);
+    let position = within("a slot is final", bare.node.force(exit.clone())).await.unwrap();
+    within("its round is final", bare.node.close(position.round)).await.unwrap();
+    let options = Options {
+        ledger_url: Some(NOBODY.into()),
+        is_own_follower: true,
+        member_urls: committee.ids().map(|id| (id, NOBODY.into())).collect(),
+        ethereum: Some(Arc::new(Ethereum::new(&bare.chain.url(), committee.clone()).unwrap())),
+        ..Options::default()
+    };
+    let fate = Client::new(committee.clone(), options).unwrap().fate(&exit).await;
+    assert!(matches!(&fate, Ok(Fate::Settled(it)) if it.position() == position), "{fate:?}");
+}
