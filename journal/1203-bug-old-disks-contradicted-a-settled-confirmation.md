@@ -18,7 +18,7 @@ Not every answer of a ledger counts.
 **Tests.** These failed without the fix: `a_quorum_of_old_disks_waits_for_the_ledger_and_contradicts_nothing_settled`, `a_quorum_of_old_disks_waits_while_its_ethereum_node_is_behind`,
 `one_operators_signal_lets_the_committee_go_on_for_one_start` and `members_that_have_all_just_started_join_only_once_one_is_informed`.
 These pass with it and without, and guard what must not change: `a_committee_that_keeps_a_quorum_running_needs_no_ledger_through_restarts_and_changes` and `members_that_all_become_their_next_binary_at_once_need_no_ledger`.
-Eight system tests and one episode of the fault player restart every member with the ledger down. Each now also requires the wait, and then sends the signal.
+Eight system tests and one episode of the fault player restart every member with the ledger down. Each now sends the signal, and the tests first require the wait.
 Seed 1000000221 of the simulator then stalled. It gave a member the ledger's answer only at its start or at the end of a cut, and not at all if it was paused then. It now repeats the answer, as the real monitor does.
 
 **Cost.** After an outage of all members, nothing is confirmed until the ledger is back or an operator acts. If the stand-in has restarted too, they also sit out its wait. On Ethereum they wait for the next block, about 12 s, and for as long as the best member's clock is ahead.
@@ -28,3 +28,6 @@ A member of 0.2.0 answers every start, so any order of upgrade works, and the pr
 
 **Rejected on paper.** A flag in reports would have changed the protocol. A command-line flag or a file stays in a unit or a snapshot, and is then in force at the restore that it should guard. The admin port has no authentication.
 A longer timeout only moves the race.
+
+**A slow clock.** An independent tester set one member's clock back for its first 3 s. It took an old Ethereum node for a current one, and informed the others. The node must now also have shown a newer block than its first
+(`a_slow_clock_does_not_make_a_node_that_stands_still_current`). A node that is still syncing passes that, which is a known issue. Comparing the clock with a quorum's is left to try.

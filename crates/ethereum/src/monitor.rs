@@ -18,6 +18,7 @@ use tokio::{
 use crate::{
     Error, Ethereum,
     contract::Settlement,
+    node::Block,
     rounds::{false_answer, lost_event},
 };
 
@@ -30,7 +31,7 @@ pub async fn run(
     kept: watch::Sender<Option<FinalRound>>,
 ) -> Infallible {
     let (mut comparing, mut reading) = (Trouble::default(), Trouble::default());
-    let started = Instant::now();
+    let mut start = Start { at: Instant::now(), first_block: None };
     loop {
         let (before, compared) = (*monitor.finding.borrow(), compare(&node, &monitor.log));
         let compared = compared.await;
@@ -44,7 +45,7 @@ pub async fn run(
             kept.send_if_modified(|kept| std::mem::replace(kept, newest.clone()) != newest);
             let known = monitor.posted.borrow().header.clone();
             if let Some(posted) =
-                reading.note("read the last post", last_posted(&node, known, started).await)
+                reading.note("read the last post", last_posted(&node, known, &mut start).await)
             {
                 monitor.posted.send_replace(posted);
             }
@@ -81,18 +82,14 @@ async fn newest_header(log: Reader) -> Option<Header> {
     spawn_blocking(move || log.header(*log.heights()?.end()).ok()?).await.ok()?
 }
 
-/// It proves itself, so it may come from a block that is not final. Only a block that was made after the
-/// monitor `started` shows that the node has every earlier post, and is not itself on an old disk.
+/// It proves itself, so it may come from a block that is not final.
 async fn last_posted(
     node: &Ethereum,
     known: Option<CertifiedHeader>,
-    started: Instant,
+    start: &mut Start,
 ) -> Result<LastPosted, Error> {
     let latest = node.latest().await?;
-    // Counted back, so that it follows a clock that is corrected meanwhile.
-    let started =
-        SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().saturating_sub(started.elapsed());
-    let is_current = latest.unix_seconds > started.as_secs();
+    let is_current = start.is_before(latest, SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
     let tip = node.call(latest, Settlement::postedCall).await?;
     if tip.height == 0 || known.as_ref().is_some_and(|it| it.header.digest().0 == tip.digest.0) {
         return Ok(LastPosted { header: known, is_current });
@@ -102,6 +99,24 @@ async fn last_posted(
     let header =
         Codec::from_bytes(event.ok_or_else(lost_event)?.certified.0).map_err(false_answer)?;
     Ok(LastPosted { header: Some(header), is_current })
+}
+
+/// When the monitor started. Only a block that was made later shows that the node has every earlier
+/// post, and is not itself on an old disk.
+struct Start {
+    at: Instant,
+    /// The number of the first block that the node showed.
+    first_block: Option<u64>,
+}
+
+impl Start {
+    /// The block's time alone would let a slow clock take a node that stands still for a current one.
+    fn is_before(&mut self, block: Block, wall_time: Duration) -> bool {
+        // Counted back, so that it follows a clock that is corrected meanwhile.
+        let started = wall_time.saturating_sub(self.at.elapsed());
+        block.number > *self.first_block.get_or_insert(block.number)
+            && block.unix_seconds > started.as_secs()
+    }
 }
 
 /// Logs a lasting failure of a repeated step once, and its end.
@@ -129,5 +144,34 @@ impl Trouble {
             tracing::debug!(%error, "cannot {doing}");
         }
         None
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A member whose clock is a day slow sees these blocks, which are all an hour old.
+    fn is_informed_by(numbers: [u64; 2]) -> bool {
+        let (mut start, slow_clock) =
+            (Start { at: Instant::now(), first_block: None }, Duration::from_hours(24));
+        let block = |number| Block {
+            hash: Default::default(),
+            number,
+            unix_seconds: 47 * 3_600 + number,
+            base_fee_wei: 0,
+        };
+        numbers.into_iter().any(|number| start.is_before(block(number), slow_clock))
+    }
+
+    #[test]
+    fn a_slow_clock_does_not_make_a_node_that_stands_still_current() {
+        assert!(!is_informed_by([7, 7]));
+    }
+
+    #[test]
+    #[should_panic(expected = "an old block has informed it")]
+    fn known_issue_a_slow_clock_makes_a_node_that_is_syncing_current() {
+        assert!(!is_informed_by([7, 8]), "an old block has informed it");
     }
 }
