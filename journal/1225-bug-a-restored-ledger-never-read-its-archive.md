@@ -12,3 +12,5 @@ Its status there is unchanged, as witnesses must still be routed to it.
 **Tests.** `a_ledger_says_which_batch_members_have_pruned_and_takes_it_from_the_archive` and `an_old_copy_learns_from_its_second_archive_what_no_member_knows`.
 
 **Cost.** About two requests a second to each archive during a catch-up, and one a second during the wait after a start.
+
+**The first case.** At `180e33cf`, `SEED=63907917 testing/faults/check.sh archive` played 18 episodes, five of them restores, and found no violation among 554,308 confirmations.
