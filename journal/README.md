@@ -570,6 +570,11 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [1347](1347-bug-on-ethereum-the-market-maker-reported-no-fate.md) It takes a node and a follower of its own.
 - [1348](1348-bug-a-moved-ledger-was-never-found.md) Clients ask the members where a silent ledger is.
 - [1399](1399-what-the-fixes-after-0-2-0-cost.md) What the fixes after 0.2.0 cost without faults.
+- [1253](1253-what-the-fixes-to-archives-and-copies-left-open.md) What the fixes to archives and copies left open, with a test or a verdict for each case.
+- [1360](1360-bug-a-lost-closing-proof-was-never-written-again.md) A follower writes an archive's lost closing proofs again from its own.
+- [1361](1361-bug-a-wiped-follower-gave-up-history-that-others-had.md) A wiped follower took a refused connection for a lost chunk.
+- [1362](1362-bug-an-upgrade-marked-the-bare-mount-point.md) A follower with a log no longer takes an empty directory for its archive.
+- [1363](1363-bug-the-scrub-never-asks-leavers.md) Open: an archive is not repaired from members that are leaving.
 
 ## The old words
 
