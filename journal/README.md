@@ -520,6 +520,7 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [1250](1250-bug-a-long-round-gave-no-proofs.md) The oldest payments of a very long round got no proof.
 - [1251](1251-bug-a-hung-directory-took-the-nodes-threads.md) A directory that hung took the node's threads.
 - [1252](1252-bug-four-uploads-timed-out-together-for-ever.md) Four uploads timed out together, for ever.
+- [1253](1253-what-the-fixes-to-archives-and-copies-left-open.md) What the fixes to archives and copies left open, with a test or a verdict for each case.
 - [1260](1260-bug-bench-passed-a-run-in-which-members-crashed.md) A process that crashes or stays stuck now fails `bench`, `check` and `demo`.
 - [1261](1261-bug-verify-passed-json-with-a-made-up-id.md) `verify` and `receipt` now refuse every field that the proof does not give.
 - [1262](1262-bug-an-empty-eth-call-made-a-settled-transaction-dead.md) An empty answer from the Ethereum node is now its failure, and no longer "no slot".
@@ -569,12 +570,12 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [1346](1346-bug-a-market-maker-deleted-anothers-outbox.md) The outbox is locked.
 - [1347](1347-bug-on-ethereum-the-market-maker-reported-no-fate.md) It takes a node and a follower of its own.
 - [1348](1348-bug-a-moved-ledger-was-never-found.md) Clients ask the members where a silent ledger is.
-- [1399](1399-what-the-fixes-after-0-2-0-cost.md) What the fixes after 0.2.0 cost without faults.
-- [1253](1253-what-the-fixes-to-archives-and-copies-left-open.md) What the fixes to archives and copies left open, with a test or a verdict for each case.
 - [1360](1360-bug-a-lost-closing-proof-was-never-written-again.md) A follower writes an archive's lost closing proofs again from its own.
 - [1361](1361-bug-a-wiped-follower-gave-up-history-that-others-had.md) A wiped follower took a refused connection for a lost chunk.
 - [1362](1362-bug-an-upgrade-marked-the-bare-mount-point.md) A follower with a log no longer takes an empty directory for its archive.
 - [1363](1363-bug-the-scrub-never-asks-leavers.md) Open: an archive is not repaired from members that are leaving.
+- [1398](1398-leads-left-by-the-testers-of-the-fixes.md) Leads that the testers of 0.2.0 and its fixes left.
+- [1399](1399-what-the-fixes-after-0-2-0-cost.md) What the fixes after 0.2.0 cost without faults.
 
 ## The old words
 
