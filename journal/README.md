@@ -576,6 +576,7 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [1363](1363-bug-the-scrub-never-asks-leavers.md) Open: an archive is not repaired from members that are leaving.
 - [1398](1398-leads-left-by-the-testers-of-the-fixes.md) Leads that the testers of 0.2.0 and its fixes left.
 - [1399](1399-what-the-fixes-after-0-2-0-cost.md) What the fixes after 0.2.0 cost without faults.
+- [1315](1315-bug-four-floods-ran-out-before-their-test-was-done.md) Four floods ran out before their test was done.
 
 ## The old words
 

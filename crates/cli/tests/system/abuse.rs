@@ -105,15 +105,17 @@ fn signal(processes: &[Pid], signal: Signal) {
 
 /// One core may still be too much: the scheduler decides how fast a flood is refused, and its pool
 /// could all be confirmed before ten times that was offered. So while one that has been served is
-/// short of that, these members run for only a fifth of the time.
-async fn slow_down(members: &[Pid], floods: &[Flood]) -> Infallible {
+/// short of that, these groups of members are paused in turn, and a quorum runs for a fifth of the time.
+async fn slow_down(groups: &[Vec<Pid>], floods: &[Flood]) -> Infallible {
     let is_short = |flood: &Flood| {
         let tally = flood.tally();
         // Eleven, so that ten still holds after the next batch.
         tally.confirmed >= SERVED && tally.answered() < 11 * tally.confirmed
     };
+    let mut groups = groups.iter().cycle();
     loop {
         if floods.iter().any(is_short) {
+            let members = groups.next().unwrap();
             signal(members, Signal::STOP);
             sleep(4 * RUNNING).await;
             signal(members, Signal::CONT);
@@ -136,14 +138,18 @@ async fn overload(members: &[u8]) -> u64 {
         tally.confirmed >= SERVED && tally.answered() >= 10 * tally.confirmed
     };
     let is_done = || floods.iter().all(is_served);
-    let unflooded = stage.everyone().iter().filter(|member| !members.contains(&member.0));
-    let unflooded = Vec::from_iter(unflooded.map(|member| stage.pid(member)));
+    let others @ [a, b, c] = [1, 2, 3].map(|member| stage.pid(MemberId(member)));
+    // A member that is flooded must go on refusing during some of the pauses.
+    let groups = match members {
+        [_] => vec![others.to_vec()],
+        _ => vec![vec![a, b], vec![b, c], vec![c, a]],
+    };
     tokio::select! {
         () = serve_a_light_client(&stage, TARGET, "under overload", is_done) => {}
-        never = slow_down(&unflooded, &floods) => match never {},
+        never = slow_down(&groups, &floods) => match never {},
     }
     let most_confirmed = floods.iter().map(|flood| flood.tally().confirmed).max().unwrap();
-    signal(&unflooded, Signal::CONT);
+    signal(&others, Signal::CONT);
     for tally in join_all(floods.into_iter().map(Flood::end)).await {
         eprintln!("in {:.1?}: {tally:?}", began.elapsed());
         assert!(tally.refused.contains_key(&Code::Overloaded));

@@ -1,0 +1,10 @@
+# 1315. Bug: four floods ran out before their test was done
+
+**Seen.** In one run of all checks, `far_beyond_its_capacity_a_committee_goes_on_confirming_and_refuses_the_rest` gave up waiting. The light client was being served to the end, and nothing else was being confirmed.
+
+**Cause.** That of [312](312-a-flood-ran-out-before-its-test-was-done.md), whose fix left this test out because all its members are flooded. The failed run kept no tallies. But with the test's own threads at `nice` 9 on a shared core,
+all four pools were confirmed after 1.4 to 2.2 million answers each, where the test needs 3 million. Its condition can then never hold.
+
+**Fix.** While a flood is short, two of the three other members are paused at a time, in turn. Nothing is confirmed meanwhile, and the rest go on refusing. The pool, the condition, the deadline and every assertion are the same.
+
+**Test.** In that setting it now ends with about 160,000 of a pool confirmed. One run there gave no result in 90 s, and kept no tallies.
