@@ -7,4 +7,7 @@ all four pools were confirmed after 1.4 to 2.2 million answers each, where the t
 
 **Fix.** While a flood is short, two of the three other members are paused at a time, in turn. Nothing is confirmed meanwhile, and the rest go on refusing. The pool, the condition, the deadline and every assertion are the same.
 
-**Test.** In that setting it now ends with about 160,000 of a pool confirmed. One run there gave no result in 90 s, and kept no tallies.
+A second reader found it as strict as before.
+
+**That widens the margin, and does not remove the race.** Ten plain runs passed. In the slowed setting one run of three passed, one gave no result in 90 s, and one ran out after 2.7 to 3.0 million answers.
+Pausing from the start, or a pool that is refilled, is left to try.
