@@ -8,6 +8,7 @@ use larkspur_client::EthereumNode;
 use larkspur_ethereum::{Account, Ethereum, contract_for};
 use larkspur_harness::cluster::Anvil;
 use larkspur_proof::{Batch, Digest, fixtures::Fixture};
+use larkspur_provider::{Faults, Node as Provider};
 use larkspur_store::Store;
 use tempfile::TempDir;
 
@@ -34,6 +35,14 @@ impl Bare {
         let node = node.paying_from(account.clone());
         node.deploy().await.unwrap();
         Self { chain, first, account, node, dir }
+    }
+
+    /// A node with these faults, and the contract as that shows it.
+    pub async fn through(&self, faults: Faults) -> (Provider, Ethereum) {
+        let provider = Provider::of(&self.chain).await;
+        *provider.faults() = faults;
+        let node = Ethereum::new(&provider.url, self.first.committee.clone()).unwrap();
+        (provider, node.paying_from(self.account.clone()))
     }
 
     /// Runs a new poster on a log of `batches`, until a final round has this `settled_root`.

@@ -1,90 +1,21 @@
 //! What real nodes and fee markets do, and anvil does not.
 
-use std::{
-    num::NonZero,
-    sync::{Arc, Mutex},
-};
+use std::num::NonZero;
 
-use alloy::{
-    consensus::{Transaction, TxEnvelope},
-    eips::Decodable2718,
-};
-use axum::{Json, Router};
 use larkspur_client::EthereumNode;
 use larkspur_ethereum::{Account, Ethereum, contract_for};
 use larkspur_harness::cluster::Anvil;
 use larkspur_proof::{Round, fixtures::Fixture};
-use serde_json::{Value, json};
-use tokio::{
-    net::TcpListener,
-    time::{sleep, timeout},
-};
+use larkspur_provider::{Faults, GWEI, Node, Offer, Pool};
+use serde_json::json;
+use tokio::time::{sleep, timeout};
 
 use super::living;
 use crate::{
-    ethereum::{
-        bare::Bare,
-        node::{http, quantity},
-    },
+    ethereum::bare::Bare,
     known_issues::PATIENCE,
     stage::{until, within},
 };
-
-const GWEI: u128 = 1_000_000_000;
-
-/// How a node differs from anvil.
-trait Quirk: Send + 'static {
-    /// Its own result or error, if anvil is not to be asked.
-    fn answer(&mut self, _call: &Value) -> Option<Result<Value, &'static str>> {
-        None
-    }
-
-    /// Changes a block that anvil has shown.
-    fn amend(&self, _block: &mut Value) {}
-}
-
-/// The contract of `bare`, as a node with this quirk shows it.
-async fn through(quirk: Arc<Mutex<dyn Quirk>>, bare: &Bare) -> Ethereum {
-    let (client, anvil) = (http(), bare.chain.url());
-    let answer = async move |Json(call): Json<Value>| {
-        let (own, id) = (quirk.lock().unwrap().answer(&call), &call["id"]);
-        Json(match own {
-            Some(Ok(result)) => json!({ "jsonrpc": "2.0", "id": id, "result": result }),
-            Some(Err(why)) => {
-                json!({ "jsonrpc": "2.0", "id": id, "error": { "code": -32000, "message": why } })
-            }
-            None => {
-                let answer = client.post(anvil).json(&call).send().await.unwrap();
-                let mut answer: Value = answer.json().await.unwrap();
-                if call["method"] == "eth_getBlockByNumber" {
-                    quirk.lock().unwrap().amend(&mut answer["result"]);
-                }
-                answer
-            }
-        })
-    };
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let url = format!("http://{}", listener.local_addr().unwrap());
-    tokio::spawn(axum::serve(listener, Router::new().fallback(answer)).into_future());
-    Ethereum::new(&url, bare.first.committee.clone()).unwrap().paying_from(bare.account.clone())
-}
-
-/// Searches ten blocks at most, and refuses every `nth` such search.
-struct RateLimit {
-    nth: usize,
-    searches: usize,
-}
-
-impl Quirk for RateLimit {
-    fn answer(&mut self, call: &Value) -> Option<Result<Value, &'static str>> {
-        let filter = (call["method"] == "eth_getLogs").then_some(&call["params"][0])?;
-        if quantity(&filter["toBlock"]) - quantity(&filter["fromBlock"]) >= 10 {
-            return Some(Err("too many blocks"));
-        }
-        self.searches += 1;
-        self.searches.is_multiple_of(self.nth).then_some(Err("too many requests"))
-    }
-}
 
 #[tokio::test]
 #[should_panic(expected = "each attempt begins again, and none ends")]
@@ -94,7 +25,10 @@ async fn known_issue_a_rate_limit_keeps_a_long_round_from_being_read() {
     chain.call("anvil_mine", json!([300])).await.unwrap();
     within("its round is final", node.close(slot.round)).await.unwrap();
     let is_read = async |nth| {
-        let reader = through(Arc::new(Mutex::new(RateLimit { nth, searches: 0 })), bare).await;
+        let (max_search_blocks, refuses_searches) =
+            (Some(10), Some((nth, "too many requests".into())));
+        let (_provider, reader) =
+            bare.through(Faults { max_search_blocks, refuses_searches, ..Faults::default() }).await;
         for _ in 0..20 {
             if let Ok(inbox) = reader.inbox(slot.round).await {
                 return inbox.is_some();
@@ -106,26 +40,19 @@ async fn known_issue_a_rate_limit_keeps_a_long_round_from_being_read() {
     assert!(is_read(5).await, "each attempt begins again, and none ends");
 }
 
-/// This block stays the finalized one, and is so old that its state has been dropped.
-struct LateFinality(Value);
-
-impl Quirk for LateFinality {
-    fn answer(&mut self, call: &Value) -> Option<Result<Value, &'static str>> {
-        if call["params"][0] == "finalized" {
-            return Some(Ok(self.0.clone()));
-        }
-        let is_at_it = call["params"][1].to_string().contains(self.0["hash"].as_str().unwrap());
-        (call["method"] == "eth_call" && is_at_it).then_some(Err("that state is not available"))
-    }
+/// The finalized block stays as it is, and is so old that its state has been dropped.
+async fn with_late_finality(bare: &Bare) -> (Node, Ethereum) {
+    let late = bare.through(Faults { lacks_finalized_state: true, ..Faults::default() }).await;
+    late.0.stop_finalizing(&bare.chain).await;
+    late
 }
 
 #[tokio::test]
 #[should_panic(expected = "that state is not available")]
 async fn known_issue_no_round_can_be_checked_while_finality_is_late() {
-    let bare @ Bare { chain, node, .. } = &Bare::deploy().await;
+    let bare @ Bare { node, .. } = &Bare::deploy().await;
     within("a round is final", node.close(Round(1))).await.unwrap();
-    let block = chain.call("eth_getBlockByNumber", json!(["finalized", false])).await.unwrap();
-    let late = through(Arc::new(Mutex::new(LateFinality(block))), bare).await;
+    let (_provider, late) = with_late_finality(bare).await;
     assert!(late.digest(Round(1)).await.unwrap().is_some());
 }
 
@@ -134,11 +61,10 @@ async fn known_issue_no_round_can_be_checked_while_finality_is_late() {
 #[should_panic(expected = "it reports a deployment that is not final")]
 async fn known_issue_deploying_does_not_wait_for_finality() {
     let mut bare = Bare::deploy().await;
-    let block = bare.chain.call("eth_getBlockByNumber", json!(["finalized", false])).await.unwrap();
     let other = Fixture::new(5);
     bare.first =
         other.with_contract(contract_for(&other.committee, Anvil::CHAIN_ID, NonZero::<u32>::MIN));
-    let late = through(Arc::new(Mutex::new(LateFinality(block))), &bare).await;
+    let (_provider, late) = with_late_finality(&bare).await;
     tokio::select! {
         deployed = late.deploy() => assert!(!deployed.unwrap(), "it reports a deployment that is not final"),
         () = async {
@@ -148,100 +74,39 @@ async fn known_issue_deploying_does_not_wait_for_finality() {
     }
 }
 
-/// A pool with geth's rules, in front of a chain whose base fee is 50 gwei. Fees are in wei.
-struct Pool {
-    /// A transaction with a lower tip waits.
-    going_tip: u128,
-    /// The highest fee that the account's balance covers.
-    covered: u128,
-    /// The fee and the tip of the transaction that waits.
-    waiting: Option<[u128; 2]>,
-    is_counted_as_pending: bool,
-    offers: usize,
-    last_refusal: &'static str,
-    /// Plays the market, just before each offer is judged.
-    market: fn(&mut Self),
+fn pool(market: fn(&mut Pool)) -> Pool {
+    Pool { market, ..Pool::default() }
 }
 
-impl Pool {
-    fn new(market: fn(&mut Self)) -> Self {
-        let (going_tip, covered) = (GWEI, u128::MAX);
-        Self {
-            going_tip,
-            covered,
-            waiting: None,
-            is_counted_as_pending: true,
-            offers: 0,
-            last_refusal: "",
-            market,
+/// One of a poster's first ten offers must get into a block. The base fee is 50 gwei.
+async fn assert_a_post_lands(pool: Pool, max_fee_gwei: u32) {
+    let mut bare = Bare::deploy().await;
+    bare.account.max_fee_gwei = max_fee_gwei;
+    let pool = Some(Pool { account: bare.account.address().to_string(), ..pool });
+    let provider;
+    (provider, bare.node) = bare.through(Faults { pool, ..Faults::default() }).await;
+    let mut log = bare.first.log();
+    let has_failed = async || {
+        let pool = provider.pool();
+        pool.offers >= 10 && pool.paid.is_empty()
+    };
+    tokio::select! {
+        () = bare.post([log.append(1, Vec::new())], log.history.root()) => {}
+        () = until("ten offers fail", has_failed) => {
+            panic!("every offer is refused: {}", provider.pool().last_refusal)
         }
-    }
-
-    /// `None` if the offer gets into a block.
-    fn judge(&mut self, offer: &TxEnvelope) -> Option<Result<Value, &'static str>> {
-        self.offers += 1;
-        (self.market)(self);
-        let new @ [fee, tip] = [offer.max_fee_per_gas(), offer.priority_fee_or_price()];
-        if fee > self.covered {
-            return Some(Err("insufficient funds"));
-        }
-        if self.waiting.iter().flatten().zip(new).any(|(old, new)| new < old + old / 10) {
-            return Some(Err("replacement transaction underpriced"));
-        }
-        self.waiting = (tip < self.going_tip).then_some(new);
-        if self.waiting.is_none() {
-            *self = Self::new(|_| ());
-        }
-        self.waiting.map(|_| Ok(json!(offer.tx_hash())))
-    }
-
-    /// One of a poster's first ten offers must get into a block.
-    async fn assert_a_post_lands(self, max_fee_gwei: u32) {
-        let (mut bare, pool) = (Bare::deploy().await, Arc::new(Mutex::new(self)));
-        bare.account.max_fee_gwei = max_fee_gwei;
-        bare.node = through(pool.clone(), &bare).await;
-        let mut log = bare.first.log();
-        let has_failed = async || pool.lock().unwrap().offers >= 10;
-        tokio::select! {
-            () = bare.post([log.append(1, Vec::new())], log.history.root()) => {}
-            () = until("ten offers fail", has_failed) => {
-                let why = pool.lock().unwrap().last_refusal;
-                panic!("every offer is refused: {why}")
-            }
-        }
-    }
-}
-
-impl Quirk for Pool {
-    fn answer(&mut self, call: &Value) -> Option<Result<Value, &'static str>> {
-        match call["method"].as_str()? {
-            "eth_maxPriorityFeePerGas" => Some(Ok(json!(format!("{:#x}", self.going_tip)))),
-            "eth_getTransactionCount" if call["params"][1] == "pending" => {
-                self.waiting.filter(|_| self.is_counted_as_pending).map(|_| Ok(json!("0xff")))
-            }
-            "eth_sendRawTransaction" => {
-                let bytes = alloy::hex::decode(call["params"][0].as_str()?).unwrap();
-                let verdict = self.judge(&TxEnvelope::decode_2718(&mut &bytes[..]).unwrap())?;
-                Some(verdict.inspect_err(|why| self.last_refusal = why))
-            }
-            _ => None,
-        }
-    }
-
-    fn amend(&self, block: &mut Value) {
-        block["baseFeePerGas"] = json!(format!("{:#x}", 50 * GWEI));
     }
 }
 
 #[tokio::test]
 async fn a_post_is_replaced_when_the_going_tip_rises() {
-    Pool::new(|pool| pool.going_tip = 2 * GWEI).assert_a_post_lands(1_000).await;
+    assert_a_post_lands(pool(|pool| pool.going_tip = 2 * GWEI), 1_000).await;
 }
 
 #[tokio::test]
 #[should_panic(expected = "every offer is refused: replacement transaction underpriced")]
 async fn known_issue_a_post_at_the_fee_limit_can_never_raise_its_tip() {
-    Pool::new(|pool| pool.going_tip = 2 * GWEI).assert_a_post_lands(100).await;
+    assert_a_post_lands(pool(|pool| pool.going_tip = 2 * GWEI), 100).await;
 }
 
 #[tokio::test]
@@ -252,24 +117,15 @@ async fn known_issue_after_a_spike_a_watcher_keeps_offering_more_than_it_can_pay
         3 => (pool.going_tip, pool.waiting) = (GWEI, None),
         _ => {}
     };
-    Pool { covered: 200 * GWEI, ..Pool::new(spike) }.assert_a_post_lands(1_000).await;
+    assert_a_post_lands(Pool { covered: 200 * GWEI, ..pool(spike) }, 1_000).await;
 }
 
 #[tokio::test]
 #[should_panic(expected = "every offer is refused: replacement transaction underpriced")]
 async fn known_issue_a_restarted_watcher_does_not_outbid_a_post_that_is_not_counted_as_pending() {
-    let waiting = Some([110 * GWEI, GWEI / 2]);
-    let pool = Pool { waiting, is_counted_as_pending: false, ..Pool::new(|_| ()) };
-    pool.assert_a_post_lands(1_000).await;
-}
-
-/// No round is ever seen to be due, as when a forced transaction closes each one first.
-struct NeverDue;
-
-impl Quirk for NeverDue {
-    fn amend(&self, block: &mut Value) {
-        block["timestamp"] = json!("0x0");
-    }
+    let waiting = Some(Offer { nonce: 1, cap: 110 * GWEI, tip: GWEI / 2, ..Offer::default() });
+    let pool = Pool { waiting, is_counted_as_pending: false, ..Pool::default() };
+    assert_a_post_lands(pool, 1_000).await;
 }
 
 /// A post may land just after a close. So a batch settles in two rounds only if it is posted in one.
@@ -283,7 +139,10 @@ async fn known_issue_steady_forcing_delays_settlement_beyond_two_rounds() {
         let account = Account::generate(&dir.path().join("other.key")).unwrap();
         bare.chain.fund(account.address(), 1).await.unwrap();
         let other = bare.node.clone().paying_from(account);
-        bare.node = through(Arc::new(Mutex::new(NeverDue)), &bare).await;
+        // No round is ever seen to be due, as when a forced transaction closes each one first.
+        let _provider;
+        (_provider, bare.node) =
+            bare.through(Faults { block_unix_seconds: Some(0), ..Faults::default() }).await;
         let mut log = bare.first.log();
         let closing = async {
             for round in (1..u64::MAX).map(Round) {
