@@ -15,7 +15,9 @@ const client = new Client(committee);
 const [adasKey, evesKey] = [new Sender(), new Sender()];
 const walletOf = (key, through = client, options) =>
   new Wallet(through, key, join(network.dir, key.publicKey), options);
-const [bank, ada, eve] = [issuer, adasKey, evesKey].map((key) => walletOf(key));
+const keys = [issuer, adasKey, evesKey];
+for (const key of keys) await Wallet.create(join(network.dir, key.publicKey));
+const [bank, ada, eve] = keys.map((key) => walletOf(key));
 const payments = new Payments(network.paymentsUrl);
 const till = new Till(committee, shop.publicKey, payments);
 

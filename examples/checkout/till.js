@@ -3,17 +3,18 @@
 
 import { randomUUID } from "node:crypto";
 
-import { Client, ProofError, Refusal, verifyPayment } from "@larkspur/sdk";
+import { Ledger, ProofError, Refusal } from "@larkspur/sdk";
 
 export class Till {
-  #client;
+  #ledger;
   #account;
   #payments;
   /** From an order's reference to its payload and, once paid, the proof. A shop would use a database. */
   #orders = new Map();
 
-  constructor(committee, account, payments) {
-    this.#client = new Client(committee);
+  /** On a network that settles on Ethereum, `ethereumUrl` is a node that the shop trusts. */
+  constructor(committee, account, payments, ethereumUrl) {
+    this.#ledger = new Ledger(committee, undefined, { ethereumUrl });
     this.#account = account;
     this.#payments = payments;
   }
@@ -39,25 +40,18 @@ export class Till {
 
     try {
       const expected = { sender: null, payload: order.payload, transaction: transactionFile };
-      const paid = await this.#verify(file, expected);
+      const paid = await this.#ledger.verifyPayment(file, expected);
       if (order.paid) return refuse("this order already has a payment");
       order.paid = paid;
     } catch (error) {
+      // These say nothing against the proof.
+      if (error instanceof Refusal || error.code === "wrong_epoch") {
+        return refuse("the till is offline: show the same file again");
+      }
       if (error instanceof ProofError) return refuse(error.message);
-      if (error instanceof Refusal) return refuse("the till is offline: show the same file again");
       throw error;
     }
     return { accepted: true, position: order.paid.position };
-  }
-
-  async #verify(file, expected) {
-    try {
-      return verifyPayment(this.#client.committees, file, expected);
-    } catch (error) {
-      // This says nothing against the proof: the committee may have changed.
-      if (error.code !== "wrong_epoch") throw error;
-      return verifyPayment(await this.#client.refreshCommittees(), file, expected);
-    }
   }
 
   /**

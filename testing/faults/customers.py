@@ -90,6 +90,7 @@ class Customers:
         self.directory = Path(cluster.work, "customers")
         self.wallet = self.directory / "wallet"
         self.wallet.mkdir(parents=True)
+        (self.wallet / "larkspur-wallet").touch()
         self.larkspur = CommandLine(cluster, cluster.args.larkspur, self.directory)
         self.verdicts: list[Verdict] = []
         self.processes = {it: self._start(it) for it in [*PAYERS, "trader", "reader"]}

@@ -17,6 +17,7 @@ larkspur verify payment.lkpc
 
 pay_with() {
   rm -rf wallet
+  mkdir wallet && touch wallet/larkspur-wallet
   echo "$*:"
   timeout 120 "$@" | tee output
   grep -q 'settled at' output

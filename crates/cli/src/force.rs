@@ -49,11 +49,11 @@ pub async fn run(mut args: Args, output: Output) -> Result {
     let node = args.committee.node.require(known.pinned())?;
     let node = node.map(|node| args.account.pay_for(node)).transpose()?;
     let ethereum = for_client(node.clone());
+    let client = user::connect(&args.committee, Options { ethereum, ..Options::default() })?;
     if node.is_some() {
         // It must get into a block before it expires.
-        args.transaction.prefer_greatest_lifetime(known.pinned());
+        args.transaction.prefer_greatest_lifetime(known.newest());
     }
-    let client = user::connect(&args.committee, Options { ethereum, ..Options::default() })?;
     let via = if args.ledger_only { Via::Ledger } else { Via::Either };
     let saved = args.transaction.saved(&client, via, &args.out, output).await?;
     let transaction = &saved.transaction;

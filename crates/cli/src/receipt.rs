@@ -45,6 +45,9 @@ pub struct Args {
 pub async fn run(args: Args, output: Output) -> Result {
     args.out.check()?;
     let client = user::connect(&args.committee, Options::default())?;
+    if args.wait {
+        user::wait_for_epoch_of(&args.file, &client).await;
+    }
     let (transaction, held) = args.read(&client).await?;
     let (proof, round) = match &args.proof {
         Some(path) => {
@@ -65,7 +68,7 @@ pub async fn run(args: Args, output: Output) -> Result {
     };
     let round = round.unwrap_or_else(|| proof.round.clone());
     let settlement = Settlement { transaction, proof, round };
-    settlement.check(&args.file, &client).await?;
+    settlement.verify(&args.file, &client, None).await?;
     let text = settlement.receipt().to_text()?;
     let file = args.out.write(Some(&settlement.proof.id), "receipt.json", text.as_bytes())?;
     settlement.print("", &file, output)

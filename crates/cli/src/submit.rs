@@ -80,7 +80,7 @@ pub async fn run(args: Args, output: Output) -> Result {
     };
     if args.sign_only {
         return save_unsent(
-            &args.transaction.transaction(&client, via, output)?,
+            &args.transaction.transaction(&client, via, output).await?,
             &args.out,
             output,
         );

@@ -31,7 +31,6 @@ pub struct Args {
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(args: Args, output: Output) -> Result {
     let client = user::connect(&args.committee, Options::default())?;
-    user::committees_for(&client, &args.file).await;
     let Inclusion::Certified(early) = user::read_proof(&args.file, &client).await? else {
         let error = anyhow!("{} is not a pre-confirmation", args.file.display());
         return Err(Failure::new(Exit::Invalid, error).advise("give a .lkpc file"));

@@ -92,8 +92,7 @@ impl Verifier<'_> {
             Document::Bytes(bytes) => bytes,
             Document::Receipt(receipt) => {
                 let settlement = receipt.decode(path)?;
-                self.check(path, &Inclusion::Settled(settlement.proof.clone())).await?;
-                settlement.check(path, self.client().await?).await?;
+                settlement.verify(path, self.client().await?, self.args.round_digest).await?;
                 return settlement.print("valid: ", path, output).map(|()| Subject::Transaction);
             }
         };

@@ -156,10 +156,9 @@ fn the_archive_and_the_files_that_users_keep_verify_from_the_first_committee_fil
 }
 
 #[test]
-#[should_panic(expected = "made in epoch 2")]
-fn known_issue_a_receipt_of_a_later_epoch_does_not_verify_by_the_first_committee_file() {
+fn a_receipt_of_a_later_epoch_verifies_by_the_first_committee_file() {
     let released = Released::unpack();
     let proofs = "--proof ordered.lksp --closing-proofs epochs.lkcp";
     released.run(&format!("receipt ordered.lkpc {proofs} --out new.json"));
-    released.run("verify new.json");
+    released.run("verify new.json receipt.json");
 }

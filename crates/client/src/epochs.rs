@@ -8,6 +8,7 @@ mod schedule;
 
 use std::{
     collections::BTreeSet,
+    ptr,
     sync::{Arc, OnceLock, Weak},
     time::Duration,
 };
@@ -55,7 +56,14 @@ impl Client {
     /// Asks the ledger and every member for closing proofs now, and returns all that is then known.
     /// It fails if none of them answers, or at [rival ones](Contradiction::RivalClosings).
     pub async fn refresh_committees(&self) -> Result<Committees, Error> {
-        self.network.ask_everyone(u64::MAX).await.map(|()| self.committees())
+        self.network.ask_everyone(u64::MAX).await.map(|_| self.committees())
+    }
+
+    /// Fetches the closing proofs that a proof of `epoch` needs. Once this has succeeded, a proof that
+    /// still names an unknown epoch is false: a quorum has said that its own epoch is open. Until one
+    /// of the two is so, it fails with [`Code::Unreachable`].
+    pub async fn learn_epoch(&self, epoch: u64) -> Result<(), Error> {
+        self.network.catch_up_from_anyone(epoch).await
     }
 }
 
@@ -118,14 +126,20 @@ impl Network {
         if epoch <= self.certificates.newest().epoch() {
             return Ok(());
         }
-        self.unless_unanswered(epoch, self.ask_everyone(epoch).await)
+        let asked = self.ask_everyone(epoch).await.and_then(|is_newest_open| {
+            let why = "too few members have answered to show that there are none";
+            is_newest_open.then_some(()).ok_or(Refusal::new(Code::Unreachable, why).into())
+        });
+        self.unless_unanswered(epoch, asked)
     }
 
     /// The server's own code is not passed on, as a caller would take it to be about its transaction.
     fn unless_unanswered(&self, epoch: u64, asked: Result<(), Error>) -> Result<(), Error> {
         match asked {
-            Err(Error::Refused(refusal)) if epoch > self.certificates.newest().epoch() => {
-                let why = format!("cannot get the closing proofs for epoch {epoch} ({refusal})");
+            Err(error)
+                if epoch > self.certificates.newest().epoch() && self.check_running().is_ok() =>
+            {
+                let why = format!("cannot get the closing proofs for epoch {epoch} ({error})");
                 Err(Refusal::new(Code::Unreachable, why).into())
             }
             _ => Ok(()),
@@ -146,20 +160,35 @@ impl Network {
 
     /// Ends early once `epoch` is known. Each server is asked from the pinned epoch on, since only
     /// that shows a rival of a closing proof that is already held.
-    async fn ask_everyone(&self, epoch: u64) -> Result<(), Error> {
-        let (roster, pinned) = (self.roster(), self.pinned.epoch());
-        let servers = roster.servers().flat_map(Server::channel);
-        let servers = servers.map(|it| self.ask(it, pinned).left_future());
-        let ledgers = self.ledger_urls().into_iter();
-        let ledgers = ledgers.map(|url| self.ask_ledger(url, pinned).right_future());
-        let mut answers: FuturesUnordered<_> = servers.chain(ledgers).collect();
-        let mut outcome = Err(Error::timed_out());
-        while self.certificates.newest().epoch() < epoch
-            && let Some(answer) = answers.next().await
-        {
-            outcome = outcome.or(answer);
+    ///
+    /// Says whether a quorum of the newest committee has answered, and so has not closed its epoch.
+    async fn ask_everyone(&self, epoch: u64) -> Result<bool, Error> {
+        let (pinned, mut outcome) = (self.pinned.epoch(), Err(Error::timed_out()));
+        loop {
+            let roster = self.roster();
+            let ask = |is_member, server: &Server| {
+                let asking = self.ask(server.channel().ok()?, pinned);
+                Some(asking.map(move |answer| (is_member, answer)).boxed())
+            };
+            let is_member = |it: &Server| roster.members.iter().any(|member| ptr::eq(member, it));
+            let servers = roster.servers().filter_map(|it| ask(is_member(it), it));
+            let ledgers = (self.ledger_urls().into_iter())
+                .map(|url| self.ask_ledger(url, pinned).map(|answer| (false, answer)).boxed());
+            let mut answers: FuturesUnordered<_> = servers.chain(ledgers).collect();
+            let mut members = 0;
+            while self.certificates.newest().epoch() < epoch
+                && let Some((is_member, answer)) = answers.next().await
+            {
+                members += usize::from(is_member && answer.is_ok());
+                outcome = outcome.or(answer);
+            }
+            self.check_running()?;
+            // Members that have only now become known may know of their own successors.
+            let newest = self.certificates.newest().epoch();
+            if newest >= epoch || newest == roster.committee.epoch() {
+                return outcome.map(|_| members >= roster.committee.quorum());
+            }
         }
-        self.check_running().and(outcome.map(drop))
     }
 
     /// Every address that the ledger has had, as a false closing proof may lead away from the true one.

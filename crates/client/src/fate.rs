@@ -24,7 +24,7 @@ impl Client {
     /// It takes the whole transaction, because a mistyped id would be dead too.
     pub async fn fate(&self, transaction: &Transaction) -> Result<Fate, Error> {
         // This ledger knows nothing of one that is damaged or is another network's.
-        transaction.verify(&self.network.certificates.newest()).map_err(Refusal::from)?;
+        transaction.verify_signed(self.committee()).map_err(Refusal::from)?;
         if self.is_on_ethereum() {
             return self.fate_on_ethereum(transaction).await;
         }

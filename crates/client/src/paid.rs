@@ -3,9 +3,11 @@
 use std::fmt;
 
 use bytes::Bytes;
-use larkspur_proof::{Committees, Error, Position, PublicKey, Transaction, codec::Codec};
+use larkspur_proof::{
+    Committee, Committees, Error, Position, PublicKey, Transaction, codec::Codec,
+};
 
-use crate::Inclusion;
+use crate::{Client, Inclusion};
 
 /// A transaction that has a position for ever, and the verified proof of that.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -58,33 +60,57 @@ pub struct ExpectedPayment<'a> {
 
 impl ExpectedPayment<'_> {
     /// Verifies, with no network, that the file `proof` is of this payment. The ledger's proofs name
-    /// only an id, so they need the signed `transaction`.
+    /// only an id, so they need the signed `transaction`. On Ethereum they need [`Self::verify_by`].
     pub fn verify(
         &self,
         committees: &Committees,
         proof: &[u8],
         transaction: Option<&[u8]>,
     ) -> Result<Paid, Error> {
-        let proof = Bytes::copy_from_slice(proof);
-        let inclusion = match proof.first_chunk() {
-            Some(b"LKSP") => Inclusion::Settled(Codec::from_bytes(proof.clone())?),
-            Some(b"LKFP") => Inclusion::SettledAhead(Codec::from_bytes(proof.clone())?),
-            _ => Inclusion::Certified(Codec::from_bytes(proof.clone())?),
-        };
+        let inclusion = decode(proof)?;
         inclusion.verify_with(committees)?;
+        self.paid_by(committees.newest(), &inclusion, proof, transaction)
+    }
+
+    /// The same through a client, which fetches closing proofs if the proof is of an epoch that it does
+    /// not know, and asks [its Ethereum node](crate::Options::ethereum) whether a round is final. Only
+    /// [`FalseProof`](crate::Error::FalseProof) says anything against the proof.
+    pub async fn verify_by(
+        &self,
+        client: &Client,
+        proof: &[u8],
+        transaction: Option<&[u8]>,
+    ) -> Result<Paid, crate::Error> {
+        let inclusion = decode(proof)?;
+        if let Some(header) = inclusion.header() {
+            client.learn_epoch(header.epoch).await?;
+        }
+        client.verify_inclusion(&inclusion).await?;
+        Ok(self.paid_by(client.committee(), &inclusion, proof, transaction)?)
+    }
+
+    /// `inclusion` is what `proof` holds, and has been verified.
+    pub(crate) fn paid_by(
+        &self,
+        committee: &Committee,
+        inclusion: &Inclusion,
+        proof: &[u8],
+        transaction: Option<&[u8]>,
+    ) -> Result<Paid, Error> {
         let held =
-            if let Inclusion::Certified(it) = &inclusion { it.transaction.clone() } else { None };
+            if let Inclusion::Certified(it) = inclusion { it.transaction.clone() } else { None };
         let transaction = match (held, transaction) {
             (Some(held), _) => held,
             (None, Some(bytes)) => Transaction::from_bytes(bytes.to_vec())?,
             (None, None) => return Err(Error::Malformed("the proof does not show what was paid")),
         };
-        transaction.verify(committees.newest())?;
+        transaction.verify_signed(committee)?;
         if transaction.id() != inclusion.id() {
             return Err(Error::Mismatch("the transaction"));
         }
         self.check(&transaction)?;
-        Ok(Paid { position: Placement::of(&inclusion, &transaction), transaction, proof })
+        let position = Placement::of(inclusion, &transaction);
+        Ok(Paid { position, transaction, proof: Bytes::copy_from_slice(proof) })
     }
 
     pub(crate) fn check(&self, transaction: &Transaction) -> Result<(), Error> {
@@ -96,4 +122,14 @@ impl ExpectedPayment<'_> {
             Ok(())
         }
     }
+}
+
+/// Reads any of the three kinds of proof, and verifies nothing.
+pub(crate) fn decode(proof: &[u8]) -> Result<Inclusion, Error> {
+    let proof = Bytes::copy_from_slice(proof);
+    Ok(match proof.first_chunk() {
+        Some(b"LKSP") => Inclusion::Settled(Codec::from_bytes(proof)?),
+        Some(b"LKFP") => Inclusion::SettledAhead(Codec::from_bytes(proof)?),
+        _ => Inclusion::Certified(Codec::from_bytes(proof)?),
+    })
 }

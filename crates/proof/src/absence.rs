@@ -34,7 +34,7 @@ impl AbsenceProof {
     /// Checks that the transaction can never settle, whatever the members do.
     pub fn verify(&self, committee: &Committee) -> Result<(), Error> {
         self.round.verify(committee)?;
-        self.transaction.verify(committee)?;
+        self.transaction.verify_signed(committee)?;
         let message = Self::message(&self.round, self.transaction.id());
         if !committee.ledger_key()?.verify(DOMAIN, &message, &self.signature) {
             return Err(Error::BadSignature("absence proof"));

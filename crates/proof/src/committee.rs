@@ -233,7 +233,10 @@ impl Committee {
             ((4..=Self::MAX_SIZE).contains(&members.len()), "it needs 4 to 100 members"),
             (identities.len() == members.len(), "two members share an identity key"),
             (certifiers.len() == members.len(), "two members share a certifying key"),
-            (limits.max_payload_bytes <= 128 << 10, "max_payload_bytes is over 131072"),
+            (
+                limits.max_payload_bytes as usize <= crate::Transaction::MAX_PAYLOAD_BYTES,
+                "max_payload_bytes is over 131072",
+            ),
             (limits.max_segment_length <= 1 << 31, "max_segment_length is over 2^31"),
             (
                 (1..=forced_limit).contains(&limits.max_forced_per_round),

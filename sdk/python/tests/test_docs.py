@@ -15,12 +15,15 @@ from conftest import COMMITTEES, ROOT, vector
 
 from larkspur import Client, Transaction
 
+NEW_WALLET = "mkdir -p wallet && touch wallet/larkspur-wallet"
+
 
 def blocks(path):
     return re.findall(r"```python\n(.*?)```", (ROOT / path).read_text(), re.DOTALL)
 
 
 def python(dev, *arguments):
+    subprocess.run(NEW_WALLET, shell=True, cwd=dev.dir, check=True)
     command = [sys.executable, *arguments]
     run = subprocess.run(command, cwd=dev.dir, capture_output=True, text=True, timeout=120)
     assert run.returncode == 0, run.stderr
@@ -29,6 +32,7 @@ def python(dev, *arguments):
 
 @pytest.mark.parametrize("path", ["sdk/python/README.md", "docs/integrate/python.md"])
 def test_the_first_program(dev, path):
+    assert NEW_WALLET in (ROOT / path).read_text()
     assert "confirmed at" in (output := python(dev, "-c", blocks(path)[0]))
     assert python(dev, "-c", blocks(path)[0]) == output, "it paid again"
     assert len(blocks(path)[0].splitlines()) < 30

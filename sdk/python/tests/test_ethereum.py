@@ -8,7 +8,17 @@ from dataclasses import replace
 import pytest
 from conftest import ROOT, run_dev
 
-from larkspur import Client, Dead, Invalid, NotYetKnown, Options, Refusal, SenderKey, Verifier
+from larkspur import (
+    Client,
+    Dead,
+    Invalid,
+    NotYetKnown,
+    Options,
+    Refusal,
+    SenderKey,
+    Verifier,
+    Wallet,
+)
 
 KEY = SenderKey.generate()
 TIMEOUT_S = 120
@@ -68,3 +78,21 @@ async def test_only_a_ledger_only_transaction_is_found_dead_without_the_callers_
         assert isinstance(await own.wait_fate(ordinary), Dead)
         assert await client.fate(ordinary) == NotYetKnown()
         assert isinstance(await client.wait_fate(ledger_only), Dead)
+
+
+async def test_a_wallet_keeps_the_ledgers_proof_and_a_merchant_checks_it_with_a_node(
+    chain, tmp_path
+):
+    class Unanswered(Client):
+        async def submit(self, transaction):
+            await super().submit(transaction)
+            await asyncio.Future()
+
+    Wallet.create(tmp_path)
+    options = Options(ethereum_url=chain.ethereum_url, deadline_s=TIMEOUT_S)
+    async with Unanswered(chain.committee, options) as client:
+        paid = await Wallet(client, KEY, tmp_path).pay("k", b"5")
+        expected = {"sender": None, "payload": b"5", "transaction": paid.transaction.encoded}
+        assert await client.verify_payment(paid.proof.encoded, **expected) == paid
+    async with Client(chain.committee) as without_node:
+        assert await Wallet(without_node, KEY, tmp_path).cancel("k") == paid

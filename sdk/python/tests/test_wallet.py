@@ -52,6 +52,7 @@ class Faulty:
 class Story:
     def __init__(self, client, dir):
         self.client, self.dir, self.payload = client, dir, os.urandom(16).hex().encode()
+        Wallet.create(dir)
         self.wallet = Wallet(client, KEY, dir)
 
     def faulty(self, submit, deadline_s=30, **options):
@@ -204,6 +205,22 @@ async def test_forcing_goes_on_with_the_same_payment(it, was_begun):
     paid = await it.faulty(crash).force("k", it.payload)
     assert paid.transaction.ledger_only != was_begun
     await it.ends(Paid, paid)
+
+
+async def test_a_payment_is_forced_before_it_expires_if_members_are_silent(it):
+    wallet = it.faulty(lambda _: asyncio.Future(), deadline_s=120, lifetime_ms=8_000)
+    await it.ends(Paid, await wallet.pay("k", it.payload))
+
+
+async def test_a_wallet_is_made_only_when_asked_for_and_only_once(it):
+    with pytest.raises(FileExistsError):
+        Wallet.create(it.dir)
+    it.dir.rename(it.dir.with_name("unmounted"))
+    with pytest.raises(FileNotFoundError, match="holds no wallet"):
+        Wallet(it.client, KEY, it.dir)
+    it.dir.mkdir()
+    with pytest.raises(FileNotFoundError, match="holds no wallet"):
+        await it.wallet.pay("k", it.payload)
 
 
 async def test_a_reused_key_or_a_damaged_file_sends_nothing(it):

@@ -18,6 +18,7 @@ import { Committees, type Trusted } from "./proof/epochs.js";
 import { ensure, ProofError } from "./proof/error.js";
 import { type Claim, findEvidence, mayBeAbandoned, verifyEvidence } from "./proof/evidence.js";
 import { asFinal, type CertifiedHeader, type Header } from "./proof/header.js";
+import { type ExpectedPayment, type Paid, roundIn, verifyPayment } from "./proof/payment.js";
 import { type Preconfirmation, upgraded } from "./proof/preconfirmation.js";
 import {
   type AbsenceProof,
@@ -34,7 +35,7 @@ import {
   verifyForcedReceipt,
   verifySettlementProof,
 } from "./proof/settlement.js";
-import { checkTransaction, type Transaction } from "./proof/transaction.js";
+import { checkSigned, type Transaction } from "./proof/transaction.js";
 import { type Code, isFinal, Refusal } from "./refusal.js";
 import { Scope, sleep } from "./time.js";
 import { abortable } from "./transport.js";
@@ -110,6 +111,7 @@ export class Ledger {
   readonly #epochs: Epochs;
   readonly #node: EthereumNode | undefined;
   readonly #isOwnFollower: boolean;
+  readonly #memberUrls: () => readonly string[];
 
   /** Without `url`, the ledger is where the newest committee's file says. */
   constructor(
@@ -118,9 +120,9 @@ export class Ledger {
     { ethereumUrl, isOwnFollower = false, memberUrls }: LedgerOptions = {},
   ) {
     this.committees = Committees.from(trusted);
-    const members = () => memberUrls ?? this.committee.members.map((member) => member.url);
+    this.#memberUrls = () => memberUrls ?? this.committee.members.map((member) => member.url);
     // It may have moved, and then only the members can say where to.
-    const search = () => url ?? this.#epochs.suspectAChange(members());
+    const search = () => url ?? this.#epochs.suspectAChange(this.#memberUrls());
     this.#server = new Members(
       this.committees,
       ({ ledger }) => [url ?? ledger.url],
@@ -144,6 +146,30 @@ export class Ledger {
     const [node, round] = [this.#node, claimedRound(bytes, true)];
     const digest = node && (await this.#insist(options, (signal) => node.digest(round, signal)));
     return verify(this.committees, bytes, digest);
+  }
+
+  /**
+   * `verifyPayment`, with any closing proofs fetched, and the Ethereum node asked. A `Refusal`, or the
+   * code `wrong_epoch`, says nothing against the proof.
+   */
+  async verifyPayment(
+    proof: Uint8Array,
+    expected: ExpectedPayment,
+    options: CallOptions = {},
+  ): Promise<Paid> {
+    const [node, claimed] = [this.#node, roundIn(proof)];
+    const roundDigest =
+      node &&
+      claimed &&
+      (await this.#insist(options, (signal) => node.digest(claimed.round, signal)));
+    const verify = () => verifyPayment(this.committees, proof, { roundDigest, ...expected });
+    try {
+      return verify();
+    } catch (error) {
+      if (!(error instanceof ProofError && error.code === "wrong_epoch")) throw error;
+      await this.#epochs.askEveryone(this.#memberUrls());
+      return verify();
+    }
   }
 
   /**
@@ -329,7 +355,7 @@ export class Ledger {
       throw new TypeError("fate needs the signed transaction: look an id up with `inclusion`");
     }
     try {
-      checkTransaction(this.committee, transaction);
+      checkSigned(this.committee, transaction);
     } catch (error) {
       // This ledger knows nothing of one that is damaged or is another network's.
       throw error instanceof ProofError ? new Refusal(error.code, error.message) : error;

@@ -9,20 +9,27 @@ import { openDirectory } from "#runtime";
 import { type CallOptions, type Client, DEFAULT_TIMEOUT_MS } from "./client.js";
 import { Ledger } from "./ledger.js";
 import { noAnswer } from "./members.js";
+import { decode } from "./proof/codec.js";
 import { ProofError } from "./proof/error.js";
 import { withJson } from "./proof/json.js";
-import { hasPayload, type Paid, paidBy, verifyPayment } from "./proof/payment.js";
-import { type Transaction, verifyTransaction } from "./proof/transaction.js";
+import { hasPayload, type Paid, paidBy } from "./proof/payment.js";
+import { checkSigned, readTransaction, type Transaction } from "./proof/transaction.js";
 import { isFinal, Refusal } from "./refusal.js";
+import { SavedProofs, UNDECIDED } from "./saved-proofs.js";
 import { defaultLifetimeMs, type Sender } from "./sender.js";
 import { Scope, sleep } from "./time.js";
+import { MARK, noWallet, WalletError, type WalletStore } from "./wallet-store.js";
+
+export { WalletError, type WalletStore };
 
 const MAX_KEY_BYTES = 100;
+const MARK_TEXT = utf8ToBytes("\n");
 const CANCELLED = utf8ToBytes("cancelled\n");
 /** Before a refused transaction is sent again, and before the ledger is first asked for its fate. */
 const PAUSE_MS = 1_000;
-/** These say nothing against a proof. */
-const UNDECIDED = ["needs_chain", "wrong_epoch"];
+/** The bounds on how long `pay` leaves a transaction to the members. A change of leader takes less. */
+const [LEAST_PATIENCE_MS, MOST_PATIENCE_MS] = [3_000, 15_000];
+const ATTEMPT = /^((?:[0-9a-f]{2})+)\.(\d+)\.lktx$/;
 const MAX_TIMER_MS = 2 ** 31 - 1;
 
 export type Payment =
@@ -32,17 +39,6 @@ export type Payment =
   /** It may have been made, or may yet be. Call `pay` or `cancel` again with the same key. */
   | { readonly status: "unknown"; readonly refusal: Refusal };
 
-/** Where a wallet keeps its files. In Node, a directory's path stands for one. */
-export interface WalletStore {
-  read(name: string): Promise<Uint8Array | undefined>;
-  /**
-   * Stores `bytes` unless the name is taken, in one atomic step. Returns what the name then holds,
-   * once that would survive a power cut.
-   */
-  create(name: string, bytes: Uint8Array): Promise<Uint8Array>;
-  names(): Promise<string[]>;
-}
-
 export interface WalletOptions {
   /** Whom to ask for a transaction's fate. By default, the client's ledger. */
   ledger?: Ledger;
@@ -50,26 +46,16 @@ export interface WalletOptions {
   lifetimeMs?: number;
 }
 
-export class WalletError extends Error {
-  override readonly name = "WalletError";
-
-  constructor(
-    readonly code: "key_reused" | "damaged",
-    message: string,
-  ) {
-    super(message);
-  }
-}
-
 /** What a call asks for. `cancel` has none. */
 interface Order {
-  readonly payload: Uint8Array | string;
+  readonly payload: Uint8Array;
   readonly isForced: boolean;
 }
 
 /** One call, and the last reason that it has been given. */
 interface Call {
   readonly signal: AbortSignal;
+  readonly endsMs: number;
   refusal: Refusal;
 }
 
@@ -82,7 +68,18 @@ export class Wallet {
   readonly #sender: Sender;
   readonly #store: WalletStore;
   readonly #ledger: Ledger;
+  readonly #proofs: SavedProofs;
   readonly #lifetimeMs: number;
+
+  /**
+   * Makes a new wallet in `store`, and throws `exists` if that has been done. Do not call it at each
+   * start: in the place of a wallet that is lost or not mounted, a new one pays every key again.
+   */
+  static async create(store: string | WalletStore): Promise<void> {
+    const files = typeof store === "string" ? openDirectory(store, true) : store;
+    if (await files.read(MARK)) throw new WalletError("exists", "there is a wallet already");
+    await files.create(MARK, MARK_TEXT);
+  }
 
   constructor(
     client: Client,
@@ -97,11 +94,13 @@ export class Wallet {
     [this.#client, this.#sender, this.#lifetimeMs] = [client, sender, lifetimeMs];
     this.#store = typeof store === "string" ? openDirectory(store) : store;
     this.#ledger = ledger ?? ledgerOf(client);
+    this.#proofs = new SavedProofs(this.#store, client.committees, this.#ledger.committees);
   }
 
   /**
    * Makes the payment that `key` names, unless it has been made. The key is yours, such as an order's
-   * number, and has at most 100 bytes. With another payload it throws `key_reused`.
+   * number, and has at most 100 bytes. With another payload it throws `key_reused`. If the members have
+   * not confirmed it after half of the call's time, it is forced too, as that is impossible once it has expired.
    */
   pay(key: string, payload: Uint8Array | string, options: CallOptions = {}): Promise<Payment> {
     return this.#run(key, { payload: copyOf(payload), isForced: false }, options);
@@ -129,10 +128,11 @@ export class Wallet {
 
   /** The payments that were begun, and are not known to be paid or cancelled. */
   async unfinished(): Promise<{ key: string; payload: Uint8Array }[]> {
+    await this.#requireWallet();
     const names = new Set(await this.#store.names());
     const found = [];
     for (const name of [...names].sort()) {
-      const [, stem, attempt] = /^((?:[0-9a-f]{2})+)\.(\d+)\.lktx$/.exec(name) ?? [];
+      const [, stem, attempt] = ATTEMPT.exec(name) ?? [];
       if (!stem || names.has(`${stem}.${Number(attempt) + 1}.lktx`)) continue;
       const saved = await this.#store.read(name);
       if (!saved || (await this.#seemsPaid(`${stem}.${attempt}`, saved))) continue;
@@ -151,17 +151,27 @@ export class Wallet {
     signal?.throwIfAborted();
     const scope = new Scope(signal);
     const timer = setTimeout(scope.close, Math.min(timeoutMs, MAX_TIMER_MS));
-    const call = { signal: scope.signal, refusal: noAnswer() };
+    const call = {
+      signal: scope.signal,
+      endsMs: performance.now() + timeoutMs,
+      refusal: noAnswer(),
+    };
     try {
-      for (let attempt = 0; ; attempt++) {
-        const transaction = await this.#claim(`${stem}.${attempt}.lktx`, order);
+      for (let number = 0; ; number++) {
+        const [attempt, successor] = [`${stem}.${number}`, `${stem}.${number + 1}.lktx`];
+        const transaction = await this.#claim(attempt, successor, order);
         if (!transaction) return { status: "cancelled" };
-        if (await this.#store.read(`${stem}.${attempt + 1}.lktx`)) continue;
-        const saved = await this.#savedProof(`${stem}.${attempt}`, transaction);
-        if (saved) return withJson({ status: "paid", ...saved });
-        const found = await this.#decide(transaction, order, call);
+        if (await this.#store.read(successor)) continue;
+        const undecided = [];
+        for await (const [proof, verdict] of this.#proofs.verdicts(attempt, transaction)) {
+          if (!(verdict instanceof ProofError)) return withJson({ status: "paid", ...verdict });
+          if (UNDECIDED.includes(verdict.code)) undecided.push(proof);
+        }
+        const found =
+          (await this.#verifyOnline(undecided, transaction, call)) ??
+          (await this.#decide(transaction, order, call));
         if (found && found !== "dead") {
-          const first = await this.#save(`${stem}.${attempt}`, found);
+          const first = await this.#proofs.save(attempt, found);
           return withJson({ status: "paid", ...first });
         }
         signal?.throwIfAborted();
@@ -175,31 +185,56 @@ export class Wallet {
     }
   }
 
-  /** The transaction under `name`, or `undefined` if it is cancelled. The first caller decides. */
-  async #claim(name: string, order: Order | undefined): Promise<Transaction | undefined> {
-    const options = {
-      expiryMs: BigInt(Date.now() + this.#lifetimeMs),
-      ledgerOnly: !!order?.isForced,
-    };
-    const ours = order && this.#sender.sign(this.#client.committee, order.payload, options);
-    const transaction = this.#decode(
-      name,
-      await this.#store.create(name, ours?.bytes ?? CANCELLED),
-    );
+  /** The attempt's transaction, or `undefined` if it is cancelled. The first caller decides. */
+  async #claim(
+    attempt: string,
+    successor: string,
+    order: Order | undefined,
+  ): Promise<Transaction | undefined> {
+    const [name, store] = [`${attempt}.lktx`, this.#store];
+    // Read first, so that the attempt was written before them.
+    const wasBegun = (await store.read(successor)) ?? (await store.read(`${attempt}.proof`));
+    let proposed = await store.read(name);
+    if (wasBegun && (!proposed || equalBytes(proposed, CANCELLED))) {
+      const why = "has lost its transaction, as later files of its key show";
+      throw new WalletError("damaged", `the wallet's file ${name} ${why}`);
+    }
+    if (!proposed) {
+      await this.#requireWallet();
+      proposed = order ? await this.#sign(order) : CANCELLED;
+    }
+    const saved = this.#decode(name, await store.create(name, proposed));
     if (
-      ours &&
-      transaction &&
-      !(transaction.sender === ours.sender && hasPayload(transaction, ours.payload))
+      order &&
+      saved &&
+      !(saved.sender === this.#sender.publicKey && hasPayload(saved, order.payload))
     ) {
       throw new WalletError("key_reused", "this key was first used with another payload or sender");
     }
-    return transaction;
+    return saved;
+  }
+
+  /** Only in a wallet does a missing attempt show that none was made. One of 0.2.0 has no mark yet. */
+  async #requireWallet(): Promise<void> {
+    if (await this.#store.read(MARK)) return;
+    const names = await this.#store.names();
+    if (!names.some((name) => ATTEMPT.test(name))) throw noWallet("the wallet's store");
+    await this.#store.create(MARK, MARK_TEXT);
+  }
+
+  async #sign({ payload, isForced }: Order): Promise<Uint8Array> {
+    if (payload.length > this.#client.committee.parameters.maxPayloadBytes) {
+      // It may have been raised. If nobody answers, nothing is signed beyond the known limit.
+      await this.#client.refreshCommittees().catch(unlessRefusal);
+    }
+    const options = { expiryMs: BigInt(Date.now() + this.#lifetimeMs), ledgerOnly: isForced };
+    return this.#sender.sign(this.#client.committee, payload, options).bytes;
   }
 
   #decode(name: string, saved: Uint8Array): Transaction | undefined {
-    if (saved.length === CANCELLED.length && toHex(saved) === toHex(CANCELLED)) return undefined;
+    if (equalBytes(saved, CANCELLED)) return undefined;
     try {
-      return verifyTransaction(this.#client.committee, saved);
+      return checkSigned(this.#client.committee, decode(saved, readTransaction));
     } catch (error) {
       if (!(error instanceof ProofError)) throw error;
       const message = `the wallet's file ${name} is damaged, or is another network's`;
@@ -207,47 +242,40 @@ export class Wallet {
     }
   }
 
-  async *#proofs(attempt: string): AsyncGenerator<Uint8Array, void> {
-    for (let copy = 0, proof; (proof = await this.#store.read(proofName(attempt, copy))); copy++) {
-      yield proof;
-    }
-  }
-
-  #verify(proof: Uint8Array, { sender, payload, bytes }: Transaction): Paid | ProofError {
-    const expected = { sender, payload, transaction: bytes };
-    return orFlaw(() => verifyPayment(this.#ledger.committees, proof, expected));
-  }
-
-  /** A proof that cannot be verified offline is merely fetched again. */
-  async #savedProof(attempt: string, transaction: Transaction): Promise<Paid | undefined> {
-    for await (const proof of this.#proofs(attempt)) {
-      const paid = this.#verify(proof, transaction);
-      if (!(paid instanceof ProofError)) return paid;
-    }
-    return undefined;
-  }
-
   /** Whether the attempt has a proof that is not known to be damaged. */
   async #seemsPaid(attempt: string, saved: Uint8Array): Promise<boolean> {
-    for await (const proof of this.#proofs(attempt)) {
-      const transaction = orFlaw(() => verifyTransaction(this.#client.committee, saved));
-      if (transaction instanceof ProofError) return true;
-      const paid = this.#verify(proof, transaction);
-      if (!(paid instanceof ProofError) || UNDECIDED.includes(paid.code)) return true;
+    let transaction;
+    try {
+      transaction = this.#decode(attempt, saved);
+    } catch (error) {
+      if (!(error instanceof WalletError)) throw error;
+    }
+    if (!transaction) return !!(await this.#store.read(`${attempt}.proof`));
+    for await (const [, verdict] of this.#proofs.verdicts(attempt, transaction)) {
+      if (!(verdict instanceof ProofError) || UNDECIDED.includes(verdict.code)) return true;
     }
     return false;
   }
 
-  /** Saves a proof after any that do not verify. Another caller's may have been saved first. */
-  async #save(attempt: string, ours: Paid): Promise<Paid> {
-    for (let copy = 0; ; copy++) {
-      const saved = await this.#store.create(proofName(attempt, copy), ours.proof);
-      if (equalBytes(saved, ours.proof)) return ours;
-      const first = this.#verify(saved, ours.transaction);
-      if (!(first instanceof ProofError)) return first;
-      // Otherwise every call would add one more that cannot be verified offline.
-      if (this.#verify(ours.proof, ours.transaction) instanceof ProofError) return ours;
+  /** For proofs that the store lacks the means to check, as one of 0.2.0 does. */
+  async #verifyOnline(
+    proofs: Uint8Array[],
+    { id, payload, bytes }: Transaction,
+    { signal }: Call,
+  ): Promise<Paid | undefined> {
+    const expected = { sender: null, payload, transaction: bytes };
+    for (const proof of proofs) {
+      try {
+        const paid = await this.#ledger.verifyPayment(proof, expected, {
+          signal,
+          timeoutMs: LEAST_PATIENCE_MS,
+        });
+        if (paid.transaction.id === id) return paid;
+      } catch (error) {
+        if (!(error instanceof ProofError || signal.aborted)) unlessRefusal(error);
+      }
     }
+    return undefined;
   }
 
   /** Sends the transaction while it asks for its fate, until either decides or both have given up. */
@@ -284,6 +312,22 @@ export class Wallet {
 
   async #send(transaction: Transaction, isForced: boolean, call: Call, signal: AbortSignal) {
     if (isForced) return void (await this.#force(transaction, call, signal));
+    const fallback = new Scope(signal);
+    // The caller is told the members' refusal, and not the ledger's.
+    this.#forceInTime(transaction, { ...call }, fallback.signal).catch(() => {});
+    return this.#submit(transaction, call, signal).finally(fallback.close);
+  }
+
+  /** Once it has expired, it can be neither forced nor proved dead while the members are silent. */
+  async #forceInTime(transaction: Transaction, call: Call, signal: AbortSignal): Promise<void> {
+    const lifeMs = Number(transaction.expiryMs) - Date.now();
+    if (lifeMs < PAUSE_MS) return;
+    const patienceMs = Math.max((call.endsMs - performance.now()) / 2, LEAST_PATIENCE_MS);
+    await sleep(Math.min(patienceMs, MOST_PATIENCE_MS, lifeMs / 2), signal);
+    await this.#force(transaction, call, signal);
+  }
+
+  async #submit(transaction: Transaction, call: Call, signal: AbortSignal) {
     for (; !signal.aborted; await sleep(PAUSE_MS, signal)) {
       // Shorter than the call's own limit, so that the members' reason is known when that ends.
       const options = { signal, timeoutMs: DEFAULT_TIMEOUT_MS / 3 };
@@ -294,12 +338,16 @@ export class Wallet {
         return { transaction, position, proof, preconfirmation };
       }
       call.refusal = outcome.refusal;
-      if (isFinal(outcome.refusal)) throw outcome.refusal;
+      // That code may be the word of one member.
+      if (outcome.refusal.code !== "already_sequenced" && isFinal(outcome.refusal))
+        throw outcome.refusal;
     }
     return undefined;
   }
 
   async #force(transaction: Transaction, call: Call, signal: AbortSignal): Promise<void> {
+    // On Ethereum that takes an account, so the call can only wait for the fate.
+    if (this.#client.committee.ledger.contract) return;
     for (; !signal.aborted; await sleep(PAUSE_MS, signal)) {
       try {
         return void (await this.#ledger.force(transaction, { signal, timeoutMs: Infinity }));
@@ -319,22 +367,13 @@ export class Wallet {
   }
 }
 
-function orFlaw<T>(verify: () => T): T | ProofError {
-  try {
-    return verify();
-  } catch (error) {
-    if (error instanceof ProofError) return error;
-    throw error;
-  }
+function unlessRefusal(error: unknown): void {
+  if (!(error instanceof Refusal)) throw error;
 }
 
 /** A later attempt signs it again, and the caller may have reused its array by then. */
-function copyOf(payload: Uint8Array | string): Uint8Array | string {
-  return ArrayBuffer.isView(payload) ? new Uint8Array(payload) : payload;
-}
-
-function proofName(attempt: string, copy: number): string {
-  return copy === 0 ? `${attempt}.proof` : `${attempt}.${copy}.proof`;
+function copyOf(payload: Uint8Array | string): Uint8Array {
+  return ArrayBuffer.isView(payload) ? new Uint8Array(payload) : utf8ToBytes(payload);
 }
 
 function ledgerOf({ committees, options: { ledgerUrl, ethereumUrl, memberUrls } }: Client): Ledger {

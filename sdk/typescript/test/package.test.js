@@ -34,6 +34,8 @@ test("the guide's code runs against the packed SDK", async (t) => {
   await install(network.scratch);
 
   const guide = readFileSync(join(root, "../../docs/integrate/typescript.md"), "utf8");
+  const [, newWallet] = /`(mkdir .*?)`/.exec(guide);
+  await run("sh", ["-c", newWallet], { cwd: network.scratch });
   const code = [...guide.matchAll(/^```js\n(.*?)^```/gms)].map(([, block]) => block).join("\n");
   writeFileSync(join(network.scratch, "pay.mjs"), code);
   const env = { ...process.env, LARKSPUR_COMMITTEE: network.committeePath };

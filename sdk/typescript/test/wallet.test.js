@@ -37,6 +37,13 @@ const silent = async (_, { signal }) => {
   signal.throwIfAborted();
 };
 
+const clientWith = (submit) => ({ committee, committees: client.committees, submit });
+
+async function newDirectory() {
+  const dir = join(network.scratch, randomUUID());
+  return Wallet.create(dir).then(() => dir);
+}
+
 /** The ids in the log that have this payload. */
 async function inLog(payload) {
   const { preconfirmation: last } = await client.submit(sender.sign(committee, "the last"));
@@ -53,9 +60,9 @@ async function inLog(payload) {
 function story(name, tell) {
   test(name, async () => {
     const payload = `pay 5 ${randomUUID()}`;
-    const dir = join(network.scratch, randomUUID());
+    const dir = await newDirectory();
     const faulty = (submit, lifetimeMs) =>
-      new Wallet({ committee, submit }, sender, dir, { ledger, lifetimeMs });
+      new Wallet(clientWith(submit), sender, dir, { ledger, lifetimeMs });
     const payment = await tell({ wallet: new Wallet(client, sender, dir), faulty, payload, dir });
     assert.notEqual(payment.status, "unknown");
     if (payment.status === "paid") await ledger.waitSettled(payment.transaction.id);
@@ -114,7 +121,7 @@ describe("a payment is made at most once", { concurrency: 4 }, () => {
       return outcome;
     };
     const deaf = { ledger: { committees: ledger.committees, waitFate: silent } };
-    const slow = new Wallet({ committee, submit }, sender, dir, deaf);
+    const slow = new Wallet(clientWith(submit), sender, dir, deaf);
     const second = await slow.pay("k", payload, { timeoutMs: 120_000 });
     assert.equal(JSON.stringify(second), JSON.stringify(first));
     return first;
@@ -197,6 +204,18 @@ describe("a payment is made at most once", { concurrency: 4 }, () => {
     return paid;
   });
 
+  story("if members are silent until it would expire", async ({ faulty, payload }) => {
+    return expect("paid", await faulty(silent, 8_000).pay("k", payload, { timeoutMs: 120_000 }));
+  });
+
+  story("if one member falsely says that it has a position", async ({ faulty, payload }) => {
+    const lies = [{ ...refused("already_sequenced"), status: "unknown" }];
+    return expect(
+      "paid",
+      await faulty(async (it) => lies.pop() ?? client.submit(it)).pay("k", payload),
+    );
+  });
+
   story("if it is forced from the start, beside one that is stuck", async ({ faulty, payload }) => {
     const [wallet, controller] = [faulty(silent), new AbortController()];
     const stuck = wallet.pay("stuck", "another", { signal: controller.signal });
@@ -240,7 +259,7 @@ describe("a payment is made at most once", { concurrency: 4 }, () => {
 });
 
 test("a key is only text, and two keys are two payments", async () => {
-  const wallet = new Wallet(client, sender, join(network.scratch, "keys"));
+  const wallet = new Wallet(client, sender, await newDirectory());
   for (const key of [undefined, 17, "", "é".repeat(51), "\ud800"]) {
     await assert.rejects(wallet.pay(key, "x"), RangeError);
   }
@@ -250,9 +269,9 @@ test("a key is only text, and two keys are two payments", async () => {
 });
 
 test("a proof is kept although a later one contradicts it", async () => {
-  const dir = join(network.scratch, "rivals");
+  const dir = await newDirectory();
   const ledger = { waitFate: silent };
-  const pay = (submit) => new Wallet({ committee, submit }, sender, dir, { ledger }).pay("k", "x");
+  const pay = (submit) => new Wallet(clientWith(submit), sender, dir, { ledger }).pay("k", "x");
   const confirmed = (text) => ({
     status: "confirmed",
     preconfirmation: { bytes: Buffer.from(text) },
@@ -269,7 +288,7 @@ test("a proof is kept although a later one contradicts it", async () => {
 test("a till takes only the payment that it expects", async () => {
   // The ledger's proof must not come first, as only a pre-confirmation shows its transaction.
   const options = { ledger: { waitFate: silent } };
-  const wallet = new Wallet(client, sender, join(network.scratch, "till"), options);
+  const wallet = new Wallet(client, sender, await newDirectory(), options);
   const [paid, other] = await Promise.all([wallet.pay("a", "pay 5"), wallet.pay("b", "pay 5")]);
   const expected = { sender: sender.publicKey, payload: "pay 5" };
   const check = (proof, change) => verifyPayment(committee, proof, { ...expected, ...change });
@@ -291,6 +310,7 @@ test("a till takes only the payment that it expects", async () => {
 test("a transaction and its names are synced before it is sent, whoever saved it", async (t) => {
   const root = fs.realpathSync(fs.mkdtempSync(join(network.scratch, "wallet-")));
   const [outer, own] = [join(root, "wallets"), join(root, "wallets", "ann")];
+  await Wallet.create(own);
   const synced = new Set();
   const handle = await fs.promises.open(root);
   await handle.close();
@@ -308,7 +328,7 @@ test("a transaction and its names are synced before it is sent, whoever saved it
       return crash();
     };
     await assert.rejects(
-      new Wallet({ committee, submit }, sender, own, { ledger }).pay("k", "x"),
+      new Wallet(clientWith(submit), sender, own, { ledger }).pay("k", "x"),
       /crash/,
     );
   }
@@ -336,7 +356,7 @@ test("outcomes, payments and a feed's events can be written as JSON", async () =
     [refusal.code, refusal.retry, refusal.message.length > 0],
     ["expired", "check_fate", true],
   );
-  const paid = await new Wallet(client, sender, join(network.scratch, "json")).pay("k", "x");
+  const paid = await new Wallet(client, sender, await newDirectory()).pay("k", "x");
   assert.equal(viaJson(paid).proof, Buffer.from(paid.proof).toString("base64"));
   assert.equal(viaJson(paid).transaction.expiryMs, `${paid.transaction.expiryMs}`);
   for await (const event of client.follow({ fromHeight: certified.header.height })) {
@@ -361,6 +381,16 @@ test("a wallet forces again after inbox_full", async () => {
     if (refusals.length > 0) throw new Refusal(refusals.pop(), "The round has no room.");
     return ledger.force(...call);
   };
-  const wallet = new Wallet(client, sender, join(network.scratch, "full"), { ledger: crowded });
+  const wallet = new Wallet(client, sender, await newDirectory(), { ledger: crowded });
   assert.equal((await wallet.force("k", "exit", { timeoutMs: 50_000 })).status, "paid");
+});
+
+test("a wallet is made only when asked for, and only once", async () => {
+  const dir = await newDirectory();
+  await assert.rejects(Wallet.create(dir), { code: "exists" });
+  const wallet = new Wallet(client, sender, dir);
+  fs.renameSync(dir, `${dir}-unmounted`);
+  assert.throws(() => new Wallet(client, sender, dir), { code: "missing" });
+  fs.mkdirSync(dir);
+  await assert.rejects(wallet.pay("k", "x"), { code: "missing" });
 });

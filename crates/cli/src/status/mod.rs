@@ -51,6 +51,11 @@ impl FromStr for Subject {
 pub async fn run(args: Args, output: Output) -> Result {
     args.out.check()?;
     let client = user::connect(&args.committee, Options::default())?;
+    if let Some(Subject::File(path)) = &args.subject
+        && args.wait
+    {
+        user::wait_for_epoch_of(path, &client).await;
+    }
     let promise = match &args.subject {
         Some(Subject::File(path)) => Promise::in_file(path, &client).await,
         _ => Promise::default(),

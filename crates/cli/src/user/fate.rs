@@ -18,14 +18,16 @@ pub enum Held {
 impl Held {
     /// From a transaction's own file, or from a proof.
     pub async fn read(path: &Path, client: &Client) -> Result<Self> {
-        let committee = &client.committees().newest().clone();
+        let committee = client.committee();
         let Some(transaction) = transaction_in(&read(path)?) else {
             return Ok(Self::Id(*read_proof(path, client).await?.id()));
         };
         require_network(&transaction, committee)?;
         let damaged = |error| anyhow!("{} holds no valid transaction: {error}", path.display());
-        (transaction.verify(committee).map_err(|it| Failure::new(Exit::Invalid, damaged(it))))
-            .advise("the file may be damaged, so it says nothing of what was sent: find a copy")?;
+        (transaction
+            .verify_signed(committee)
+            .map_err(|it| Failure::new(Exit::Invalid, damaged(it))))
+        .advise("the file may be damaged, so it says nothing of what was sent: find a copy")?;
         Ok(Self::Transaction(transaction))
     }
 

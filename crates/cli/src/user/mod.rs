@@ -22,7 +22,7 @@ pub use self::{
     promise::Promise,
     proofs::{
         Summary, committees_for, decode_proof, invalid, learn, learn_epoch_of, learn_file,
-        read_proof, verify_proof,
+        read_proof, verify_proof, wait_for_epoch_of,
     },
     receipt::{Receipt, Settlement},
     signing::{TransactionArgs, predecessor, require_network},

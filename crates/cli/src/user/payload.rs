@@ -7,11 +7,9 @@ use std::{
 };
 
 use anyhow::{Context, anyhow};
-use larkspur_client::{Code, Refusal};
-use larkspur_proof::Committee;
+use larkspur_proof::Transaction;
 
 use super::{
-    explain,
     files::{is_empty, proof_kind},
     kind_of, read, transaction_in,
 };
@@ -35,18 +33,13 @@ pub struct PayloadArgs {
 const RAW: &str = "To sign these very bytes as a new payload, pass --raw";
 
 impl PayloadArgs {
-    pub fn read(&self, committee: &Committee, output: Output) -> Result<Vec<u8>> {
-        let limit = committee.parameters().max_payload_bytes as usize;
+    pub fn read(&self, output: Output) -> Result<Vec<u8>> {
         // No more is read than shows that it is too long, as its source may never end.
-        let (name, payload) = self.read_at_most(limit + 1)?;
+        let (name, payload) = self.read_at_most(Transaction::MAX_PAYLOAD_BYTES + 1)?;
         if !self.raw {
             self.payload.as_deref().map(refuse_file_name).transpose()?;
             refuse_mistake(&name, &payload)?;
             mention_extras(&name, &payload, output);
-        }
-        if payload.len() > limit {
-            let why = format!("the payload has more than this network's limit of {limit} bytes");
-            return Err(explain(Refusal::new(Code::Oversized, why).into()));
         }
         Ok(payload)
     }

@@ -3,6 +3,7 @@
 use std::{
     fmt,
     path::{Path, PathBuf},
+    time::Duration,
 };
 
 use anyhow::{Context, anyhow};
@@ -27,16 +28,20 @@ pub async fn read_proof(path: &Path, client: &Client) -> Result<Inclusion> {
     verify_proof(path, &inclusion, client).await.map(|()| inclusion)
 }
 
-/// It fails if nobody answers, as the proof could then only seem false.
+/// It fails if too few answer, as the proof could then only seem false.
 pub async fn learn_epoch_of(inclusion: &Inclusion, client: &Client) -> Result {
-    let newest = client.committees().newest().clone();
-    if inclusion
-        .header()
-        .is_some_and(|it| it.network == newest.network() && it.epoch > newest.epoch())
-    {
-        client.refresh_committees().await.map_err(explain)?;
+    match inclusion.header().filter(|it| it.network == client.committee().network()) {
+        Some(header) => client.learn_epoch(header.epoch).await.map_err(explain),
+        None => Ok(()),
     }
-    Ok(())
+}
+
+/// For a command that waits: outlasts an outage in which the file's epoch cannot be learnt.
+pub async fn wait_for_epoch_of(path: &Path, client: &Client) {
+    let Ok(inclusion) = read(path).and_then(|bytes| decode_proof(path, bytes)) else { return };
+    while learn_epoch_of(&inclusion, client).await.is_err_and(|it| it.exit() == Exit::Failed) {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    }
 }
 
 /// Verifies a proof that has been read from `path`. It asks nobody but the user's Ethereum node.

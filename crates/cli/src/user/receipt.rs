@@ -7,7 +7,9 @@ use base64::{Engine, prelude::BASE64_STANDARD};
 use chrono::{DateTime, SecondsFormat};
 use larkspur_api::json::base64;
 use larkspur_client::Client;
-use larkspur_proof::{Error, FinalRound, SettlementProof, Transaction, codec::Codec};
+use larkspur_proof::{
+    Committee, Digest, Error, FinalRound, SettlementProof, Transaction, codec::Codec,
+};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
@@ -93,15 +95,20 @@ impl Receipt {
 }
 
 impl Settlement {
-    /// Checks the transaction and the round against the proof, which the caller has verified.
-    pub async fn check(&self, path: &Path, client: &Client) -> Result {
-        let Self { transaction, proof, round } = self;
+    /// It rests on the ledger alone, whose key or contract never changes. So the committee file of
+    /// any epoch verifies it, with no closing proofs. On Ethereum, `trusted` is the proof's round's digest.
+    pub async fn verify(&self, path: &Path, client: &Client, trusted: Option<Digest>) -> Result {
+        let Self { proof, round, .. } = self;
         let mismatch = |what| Err(invalid(path, &Error::Mismatch(what)));
-        if *transaction.id() != proof.id {
-            return mismatch("the transaction");
-        }
-        let signed = transaction.verify(client.committees().nearest(proof.header.epoch));
-        signed.map_err(|error| invalid(path, &error))?;
+        let committee = &client.committees().nearest(proof.header.epoch).clone();
+        let is_final = match (proof.round.verify(committee), trusted) {
+            (Err(Error::NeedsChain), Some(digest)) => {
+                proof.round.verify_on_chain(committee, &digest).map_err(Into::into)
+            }
+            _ => client.verify_round(&proof.round).await,
+        };
+        blame(path, is_final)?;
+        self.check_entry(committee).map_err(|error| invalid(path, &error))?;
         if *round == proof.round {
             return Ok(());
         }
@@ -111,6 +118,24 @@ impl Settlement {
             return mismatch("the earlier round");
         }
         blame(path, client.verify_round(round).await)
+    }
+
+    /// Checks that the proof's round settles the transaction.
+    fn check_entry(&self, committee: &Committee) -> std::result::Result<(), Error> {
+        let SettlementProof { round, header, header_path, id, entry, path } = &self.proof;
+        match header.check(committee) {
+            Ok(()) | Err(Error::WrongEpoch { .. }) => {}
+            Err(flaw) => return Err(flaw),
+        }
+        let (height, root) = (round.header.settled_height, &round.header.settled_root);
+        if !header.is_in_history(header_path, height.0, root) {
+            return Err(Error::Mismatch("the header"));
+        }
+        header.check_entry(id, *entry, path)?;
+        if self.transaction.id() != id {
+            return Err(Error::Mismatch("the transaction"));
+        }
+        self.transaction.verify_signed(committee)
     }
 
     pub fn receipt(&self) -> Receipt {

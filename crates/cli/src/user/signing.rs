@@ -3,12 +3,13 @@
 use std::{
     fs,
     path::{Path, PathBuf},
+    sync::Arc,
     time::Duration,
 };
 
 use anyhow::{Context, anyhow};
 use larkspur_client::{Client, Code, Refusal};
-use larkspur_proof::{Committee, SecretKey, Transaction, TransactionDraft, TxId, Via};
+use larkspur_proof::{Committee, Parameters, SecretKey, Transaction, TransactionDraft, TxId, Via};
 
 use super::{
     NOBODY_ANSWERS, OutArgs, Promise, explain, kind_of, payload::PayloadArgs, read, transaction_in,
@@ -40,7 +41,12 @@ impl TransactionArgs {
         self.lifetime.unwrap_or(60)
     }
 
-    pub fn transaction(&self, client: &Client, via: Via, output: Output) -> Result<Transaction> {
+    pub async fn transaction(
+        &self,
+        client: &Client,
+        via: Via,
+        output: Output,
+    ) -> Result<Transaction> {
         if let Some(path) = &self.again {
             let bytes = read(path)?;
             let (name, kind) = (path.display(), kind_of(&bytes));
@@ -55,10 +61,18 @@ impl TransactionArgs {
                 .advise("make a key with `larkspur sender-key FILE`")?,
             None => SecretKey::from_seed(&rand::random()),
         };
-        let payload = self.input.read(client.committees().newest(), output)?;
+        let payload = self.input.read(output)?;
+        let bytes =
+            payload.len() + if matches!(via, Via::After(_)) { size_of::<TxId>() } else { 0 };
+        let committee = newest_unless(client, |it| bytes <= it.max_payload_bytes as usize).await;
+        let (limit, epoch) = (committee.parameters().max_payload_bytes, committee.epoch());
+        if payload.len() > limit as usize {
+            let why = format!("the payload has more than epoch {epoch}'s limit of {limit} bytes");
+            return Err(explain(Refusal::new(Code::Oversized, why).into()));
+        }
         let draft = client.draft(&payload, Duration::from_secs(self.lifetime_seconds().into()));
         let transaction = TransactionDraft { via, ..draft }.sign(&key);
-        (transaction.check_fits(client.committee()))
+        (transaction.check_fits(&committee))
             .advise("shorten the payload: the id of --after takes 40 bytes of the limit")?;
         Ok(transaction)
     }
@@ -72,8 +86,8 @@ impl TransactionArgs {
         out: &OutArgs,
         output: Output,
     ) -> Result<Saved> {
-        self.check_lifetime(client.committees().newest())?;
-        let transaction = self.transaction(client, via, output)?;
+        self.check_lifetime(client).await?;
+        let transaction = self.transaction(client, via, output).await?;
         if let Some(path) = self.again.clone() {
             let promise = Promise::in_file(&path, client).await;
             return Ok(Saved { transaction, path, is_ours: false, promise });
@@ -87,15 +101,31 @@ impl TransactionArgs {
 
     /// Fails if members would refuse the lifetime now. Those bytes would become valid later, so
     /// once they had been sent, the payment could not safely be signed again.
-    fn check_lifetime(&self, committee: &Committee) -> Result {
-        let (seconds, limit) =
-            (self.lifetime_seconds(), committee.parameters().max_lifetime_ms / 1_000);
-        if self.again.is_some() || seconds <= limit.max(1) {
+    async fn check_lifetime(&self, client: &Client) -> Result {
+        let seconds = self.lifetime_seconds();
+        let fits = |it: &Parameters| {
+            self.again.is_some() || seconds <= (it.max_lifetime_ms / 1_000).max(1)
+        };
+        let committee = newest_unless(client, fits).await;
+        if fits(committee.parameters()) {
             return Ok(());
         }
+        let limit = committee.parameters().max_lifetime_ms / 1_000;
         Err(anyhow!("a lifetime of {seconds} s is over this network's limit of {limit} s"))
             .advise("nothing was sent: pass a shorter --lifetime")
     }
+}
+
+/// The newest committee. The network is asked for it unless the known limits are enough, as they never
+/// fall. If nobody answers, nothing is signed beyond those.
+async fn newest_unless(
+    client: &Client,
+    are_enough: impl Fn(&Parameters) -> bool,
+) -> Arc<Committee> {
+    if !are_enough(client.committees().newest().parameters()) {
+        _ = client.refresh_committees().await;
+    }
+    client.committees().newest().clone()
 }
 
 /// A transaction that may be sent, because it is in a file.

@@ -33,7 +33,9 @@ fn key() -> SecretKey {
 
 impl Customer {
     async fn new() -> Self {
-        Self { stage: Stage::start(committee_of(4)).await, dir: TempDir::new().unwrap() }
+        let dir = TempDir::new().unwrap();
+        Wallet::create(&dir).unwrap();
+        Self { stage: Stage::start(committee_of(4)).await, dir }
     }
 
     fn wallet(&self) -> Wallet {
@@ -102,6 +104,7 @@ async fn the_guides_first_program_pays_once_however_often_it_runs() {
     let customer = Customer::new().await;
     env::set_current_dir(&customer.dir).unwrap();
     fs::create_dir("larkspur-dev").unwrap();
+    Wallet::create("wallet").unwrap();
     let file = serde_json::to_vec(customer.stage.cluster.committee().file()).unwrap();
     fs::write("larkspur-dev/committee.json", file).unwrap();
     for _ in 0..2 {

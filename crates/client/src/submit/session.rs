@@ -264,9 +264,18 @@ impl Session {
             let (transaction, committee) =
                 (self.answered(number)?, &*self.network.certificates.newest());
             let flaw = plain_flaw(&transaction, committee)
-                .or_else(|| transaction.verify(committee).err().map(Refusal::from));
-            let refusal = flaw.ok_or(Fault::Misbehaved("called a valid transaction invalid"))?;
-            self.report(Event::Invalid { number, refusal }).await;
+                .or_else(|| transaction.verify_signed(committee).err().map(Refusal::from));
+            let event = match (flaw, transaction.check_fits(committee)) {
+                (Some(refusal), _) => Event::Invalid { number, refusal },
+                // A later committee may allow its size, so that takes more than f members.
+                (None, Err(unfit)) => {
+                    Event::Refused { numbers: vec![number], refusal: unfit.into() }
+                }
+                (None, Ok(())) => {
+                    return Err(Fault::Misbehaved("called a valid transaction invalid"));
+                }
+            };
+            self.report(event).await;
         }
         Ok(())
     }
@@ -289,9 +298,14 @@ impl Session {
 const CHECKABLE: [Code; 4] =
     [Code::BadSignature, Code::Oversized, Code::WrongNetwork, Code::LedgerOnly];
 
-/// Why no member would take this transaction, as far as can be seen without checking a signature.
+/// Why no member of any epoch would take this transaction, without checking its signature.
 pub fn plain_flaw(transaction: &Transaction, committee: &Committee) -> Option<Refusal> {
-    let unfit = transaction.check_fits(committee).err().map(Refusal::from);
+    let unfit = match transaction.check_fits(committee) {
+        Err(larkspur_proof::Error::Oversized {
+            bytes: ..=Transaction::MAX_PAYLOAD_BYTES, ..
+        }) => None,
+        checked => checked.err().map(Refusal::from),
+    };
     unfit.or_else(|| transaction.is_ledger_only().then(|| Code::LedgerOnly.into()))
 }
 

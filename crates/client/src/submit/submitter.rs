@@ -27,8 +27,8 @@ impl Client {
         match answers.next().await.and_then(|mut answers| answers.pop()) {
             Some(Answer { outcome: Outcome::Confirmed(confirmed), .. }) => {
                 // The id leaves the signature out, so what was sequenced may be a better copy.
-                let transaction = Some(transaction)
-                    .filter(|it| it.verify(&self.network.certificates.newest()).is_ok());
+                let transaction =
+                    Some(transaction).filter(|it| it.verify_signed(self.committee()).is_ok());
                 Outcome::Confirmed(Preconfirmation { transaction, ..confirmed })
             }
             Some(answer) => answer.outcome,

@@ -10,18 +10,32 @@ use tempfile::NamedTempFile;
 
 use crate::certificates::off_thread;
 
+/// This file, whatever it holds, tells a wallet from an empty mount point.
+pub const MARK: &str = "larkspur-wallet";
+
 pub struct Directory(PathBuf);
 
 impl Directory {
-    pub fn open(path: &Path) -> io::Result<Self> {
+    /// Makes a new wallet's directory. It fails if that has the mark already.
+    pub fn make(path: &Path) -> io::Result<()> {
         fs::create_dir_all(path)?;
-        let path = path.canonicalize()?;
+        File::create_new(path.join(MARK))?.sync_all()?;
+        sync(&Self::open(path)?.0)
+    }
+
+    pub fn open(path: &Path) -> io::Result<Self> {
+        let found = unless(&[ErrorKind::NotFound], path.canonicalize())?;
+        let path = found.ok_or_else(|| no_wallet(path))?;
         // An earlier process may have made some of these directories, and then crashed.
         for parent in path.ancestors().skip(1) {
             use ErrorKind::{InvalidInput, PermissionDenied, ReadOnlyFilesystem};
             unless(&[PermissionDenied, InvalidInput, ReadOnlyFilesystem], sync(parent))?;
         }
         Ok(Self(path))
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.0
     }
 
     pub fn path_of(&self, name: &str) -> PathBuf {
@@ -58,6 +72,15 @@ impl Directory {
         })
         .await
     }
+}
+
+pub fn no_wallet(path: &Path) -> io::Error {
+    let why = format!(
+        "{} holds no wallet. If it has never held one, create the file `{MARK}` in it. \
+         Otherwise find that wallet, as a new one would pay its keys again",
+        path.display()
+    );
+    io::Error::new(ErrorKind::NotFound, why)
 }
 
 fn sync(directory: &Path) -> io::Result<()> {

@@ -1,20 +1,23 @@
 //! Paying exactly once. `docs/spec/wallet.md` has the files and the argument.
 
 mod directory;
+mod proofs;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     io,
     path::{Path, PathBuf},
+    pin::pin,
+    sync::atomic::AtomicU64,
     time::Duration,
 };
 
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use larkspur_api::{Refusal, Retry};
 use larkspur_proof::{Error as Flaw, SecretKey, Transaction, TransactionDraft, Via, codec::Codec};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout_at};
 
-use self::directory::Directory;
+use self::directory::{Directory, MARK, no_wallet};
 use crate::{
     Client, Error, ExpectedPayment, Fate, Inclusion, Outcome, Paid, Placement, network::now_ms,
 };
@@ -23,6 +26,9 @@ const MAX_KEY_BYTES: usize = 100;
 const CANCELLED: &[u8] = b"cancelled\n";
 /// Before a refused transaction is sent again, and before the ledger is first asked for its fate.
 const PAUSE: Duration = Duration::from_secs(1);
+/// The bounds on how long `pay` leaves a transaction to the members alone. A change of leader takes less.
+const LEAST_PATIENCE: Duration = Duration::from_secs(3);
+const MOST_PATIENCE: Duration = Duration::from_secs(15);
 
 /// What has become of a payment.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -69,6 +75,8 @@ pub struct Wallet {
     client: Client,
     sender: SecretKey,
     files: Directory,
+    /// The directory has the closing proof of each epoch from the pinned one to the one before this.
+    unsaved_epoch: AtomicU64,
 }
 
 /// What a call asks for. `cancel` has none.
@@ -84,19 +92,28 @@ enum Decision {
 }
 
 impl Wallet {
-    /// Opens or makes the directory in which it remembers payments.
+    /// Makes the directory of a new wallet, and fails if that has been done. Do not call it at each
+    /// start: in the place of a wallet that is lost or not mounted, a new one pays every key again.
+    pub fn create(directory: impl AsRef<Path>) -> io::Result<()> {
+        Directory::make(directory.as_ref())
+    }
+
+    /// Opens the directory in which it remembers payments, which [`Self::create`] has made.
     pub fn open(
         client: Client,
         sender: SecretKey,
         directory: impl AsRef<Path>,
     ) -> io::Result<Self> {
-        let limit = Duration::from_millis(client.committee().parameters().max_lifetime_ms.into());
+        let limit_ms = client.network.certificates.newest().parameters().max_lifetime_ms;
+        let lifetime = Client::LIFETIME.min(Duration::from_millis(limit_ms.into()) / 2);
         let files = Directory::open(directory.as_ref())?;
-        Ok(Self { lifetime: Client::LIFETIME.min(limit / 2), client, sender, files })
+        let unsaved_epoch = client.committee().epoch().into();
+        Ok(Self { lifetime, client, sender, files, unsaved_epoch })
     }
 
     /// Makes the payment that `key` names, unless it has been made. The key is yours, such as an
-    /// order's number, and has at most 100 bytes.
+    /// order's number, and has at most 100 bytes. If the members have not confirmed it after half of
+    /// the call's time, it is forced too, as that is impossible once it has expired.
     pub async fn pay(&self, key: &str, payload: &[u8]) -> Result<Payment, WalletError> {
         self.run(key, Some(Order { payload, via: Via::Either })).await
     }
@@ -118,12 +135,14 @@ impl Wallet {
 
     /// The payloads, by key, of payments that were begun and are not known to be paid or cancelled.
     pub async fn unfinished(&self) -> Result<BTreeMap<String, Vec<u8>>, WalletError> {
+        self.require_wallet().await?;
         let (names, mut found) = (BTreeSet::from_iter(self.files.names().await?), BTreeMap::new());
         for (name, (key, attempt)) in names.iter().filter_map(|it| Some((it, parse_name(it)?))) {
-            if !names.contains(&attempt_name(&key, attempt.saturating_add(1)))
+            let (next, attempt) = (stem(&key, attempt.saturating_add(1)), stem(&key, attempt));
+            if !names.contains(&transaction_name(&next))
                 && let Some(saved) = self.files.read(name).await?
-                && !self.seems_paid(&key, attempt, &saved).await?
-                && let Some(transaction) = self.decode(name, saved)?
+                && !self.seems_paid(&attempt, &saved).await?
+                && let Some(transaction) = self.decode(&attempt, saved)?
             {
                 found.insert(key, transaction.payload().to_vec());
             }
@@ -135,23 +154,26 @@ impl Wallet {
         if !(1..=MAX_KEY_BYTES).contains(&key.len()) {
             return Err(WalletError::BadKey);
         }
-        let (began, mut last_refusal) = (Instant::now(), None);
-        for attempt in 0.. {
-            let Some(transaction) = self.claim(&attempt_name(key, attempt), order).await? else {
+        let (deadline, mut last_refusal) =
+            (sleep(self.client.network.options.deadline).deadline(), None);
+        for number in 0.. {
+            let (attempt, next) = (stem(key, number), transaction_name(&stem(key, number + 1)));
+            // Read first, so that the attempt was written before them.
+            let is_dead = self.files.read(&next).await?.is_some();
+            let was_begun = is_dead || !self.proofs(&attempt).await?.is_empty();
+            let Some(transaction) = self.claim(&attempt, order, was_begun).await? else {
                 return Ok(Payment::Cancelled);
             };
-            if self.files.read(&attempt_name(key, attempt + 1)).await?.is_some() {
+            if self.files.read(&next).await?.is_some() {
                 continue;
             }
-            // A proof that cannot be verified offline is merely fetched again.
-            let proofs = self.proofs(key, attempt).await?;
-            if let Some(paid) = proofs.iter().find_map(|it| self.verify(it, &transaction).ok()) {
+            if let Some(paid) = self.saved_proof(&attempt, &transaction, deadline).await? {
                 return Ok(Payment::Paid(paid));
             }
-            let left = self.client.network.options.deadline.saturating_sub(began.elapsed());
-            match timeout(left, self.decide(&transaction, order, &mut last_refusal)).await {
+            let deciding = self.decide(&transaction, order, deadline, &mut last_refusal);
+            match timeout_at(deadline, deciding).await {
                 Ok(Some(Decision::Paid(paid))) => {
-                    return Ok(Payment::Paid(self.save(key, attempt, paid).await?));
+                    return Ok(Payment::Paid(self.save(&attempt, paid).await?));
                 }
                 // If our clock says that it still lives, it is behind, and a new one would die too.
                 Ok(Some(Decision::Dead))
@@ -162,82 +184,68 @@ impl Wallet {
         Ok(Payment::Unknown { last_refusal })
     }
 
-    /// The transaction under `name`, or `None` if it is cancelled. The first caller decides.
+    /// The attempt's transaction, or `None` if it is cancelled. The first caller decides.
     async fn claim(
         &self,
-        name: &str,
+        attempt: &str,
         order: Option<Order<'_>>,
+        was_begun: bool,
     ) -> Result<Option<Transaction>, WalletError> {
-        let Some(Order { payload, via }) = order else {
-            return self.decode(name, self.files.create(name, CANCELLED).await?);
+        let name = transaction_name(attempt);
+        let proposed = match (self.files.read(&name).await?, order) {
+            (Some(saved), _) if !(was_begun && saved == CANCELLED) => saved,
+            _ if was_begun => {
+                let flaw = Flaw::Malformed(
+                    "its transaction is missing, and later files of its key are not",
+                );
+                return Err(WalletError::Damaged(self.files.path_of(&name), flaw));
+            }
+            (_, None) => self.require_wallet().await.map(|()| CANCELLED.to_vec())?,
+            (_, Some(order)) => {
+                self.require_wallet().await?;
+                self.sign(order).await?.to_bytes()
+            }
         };
-        let draft = TransactionDraft { via, ..self.client.draft(payload, self.lifetime) };
-        let ours = draft.sign(&self.sender);
-        ours.check_fits(&self.client.network.certificates.newest())?;
-        let saved = self.decode(name, self.files.create(name, ours.bytes()).await?)?;
-        let expected = ExpectedPayment { sender: Some(ours.sender()), payload };
-        saved.iter().try_for_each(|it| expected.check(it)).map_err(|_| WalletError::KeyReused)?;
+        let saved = self.decode(attempt, self.files.create(&name, &proposed).await?)?;
+        if let (Some(saved), Some(Order { payload, .. })) = (&saved, order) {
+            let expected = ExpectedPayment { sender: Some(self.sender.public()), payload };
+            expected.check(saved).map_err(|_| WalletError::KeyReused)?;
+        }
         Ok(saved)
     }
 
-    fn decode(&self, name: &str, saved: Vec<u8>) -> Result<Option<Transaction>, WalletError> {
+    /// Only in a wallet does a missing attempt show that none was made. One of 0.2.0 has no mark yet.
+    async fn require_wallet(&self) -> io::Result<()> {
+        if self.files.read(MARK).await?.is_none() {
+            if !self.files.names().await?.iter().any(|it| parse_name(it).is_some()) {
+                return Err(no_wallet(self.files.path()));
+            }
+            self.files.create(MARK, b"").await?;
+        }
+        Ok(())
+    }
+
+    async fn sign(&self, Order { payload, via }: Order<'_>) -> Result<Transaction, WalletError> {
+        self.exchange_closings().await?;
+        let newest = || self.client.network.certificates.newest();
+        if payload.len() > newest().parameters().max_payload_bytes as usize {
+            // The limit may have been raised. If nobody answers, nothing is signed beyond the known one.
+            _ = self.client.refresh_committees().await;
+        }
+        let draft = TransactionDraft { via, ..self.client.draft(payload, self.lifetime) };
+        let signed = draft.sign(&self.sender);
+        Ok(signed.check_fits(&newest()).map(|()| signed)?)
+    }
+
+    fn decode(&self, attempt: &str, saved: Vec<u8>) -> Result<Option<Transaction>, WalletError> {
         if saved == CANCELLED {
             return Ok(None);
         }
-        let committee = self.client.network.certificates.newest();
         Transaction::from_bytes(saved)
-            .and_then(|transaction| transaction.verify(&committee).map(|()| Some(transaction)))
-            .map_err(|flaw| WalletError::Damaged(self.files.path_of(name), flaw))
-    }
-
-    async fn proofs(&self, key: &str, attempt: u64) -> io::Result<Vec<Vec<u8>>> {
-        let mut proofs = Vec::new();
-        while let Some(proof) = self.files.read(&proof_name(key, attempt, proofs.len())).await? {
-            proofs.push(proof);
-        }
-        Ok(proofs)
-    }
-
-    fn verify(&self, proof: &[u8], saved: &Transaction) -> Result<Paid, Flaw> {
-        let expected = ExpectedPayment { sender: None, payload: saved.payload() };
-        let paid = expected.verify(&self.client.committees(), proof, Some(saved.bytes()))?;
-        (paid.transaction.id() == saved.id())
-            .then_some(paid)
-            .ok_or(Flaw::Mismatch("the transaction"))
-    }
-
-    /// Whether the attempt has a proof that is not known to be damaged.
-    async fn seems_paid(&self, key: &str, attempt: u64, saved: &[u8]) -> io::Result<bool> {
-        let (proofs, committee) =
-            (self.proofs(key, attempt).await?, self.client.network.certificates.newest());
-        let saved = Transaction::from_bytes(saved.to_vec()).ok();
-        let Some(saved) = saved.filter(|it| it.verify(&committee).is_ok()) else {
-            return Ok(!proofs.is_empty());
-        };
-        Ok(proofs.iter().any(|proof| {
-            matches!(
-                self.verify(proof, &saved),
-                Ok(_) | Err(Flaw::NeedsChain | Flaw::WrongEpoch { .. })
-            )
-        }))
-    }
-
-    /// Saves a proof after any that do not verify. Another caller's may have been saved first.
-    async fn save(&self, key: &str, attempt: u64, ours: Paid) -> io::Result<Paid> {
-        for copy in 0.. {
-            let saved = self.files.create(&proof_name(key, attempt, copy), &ours.proof).await?;
-            if saved == ours.proof {
-                break;
-            }
-            if let Ok(first) = self.verify(&saved, &ours.transaction) {
-                return Ok(first);
-            }
-            // Otherwise every call would add one more that cannot be verified offline.
-            if self.verify(&ours.proof, &ours.transaction).is_err() {
-                break;
-            }
-        }
-        Ok(ours)
+            .and_then(|it| it.verify_signed(self.client.committee()).map(|()| Some(it)))
+            .map_err(|flaw| {
+                WalletError::Damaged(self.files.path_of(&transaction_name(attempt)), flaw)
+            })
     }
 
     /// Sends the transaction while it asks for its fate, until either decides or both have given up.
@@ -245,6 +253,7 @@ impl Wallet {
         &self,
         transaction: &Transaction,
         order: Option<Order<'_>>,
+        deadline: Instant,
         last_refusal: &mut Option<Refusal>,
     ) -> Option<Decision> {
         let is_forced =
@@ -253,19 +262,40 @@ impl Wallet {
         let ask = sleep(order.map_or(Duration::ZERO, |_| PAUSE)).then(|()| self.fate(transaction));
         let mut steps = FuturesUnordered::from_iter([ask.map(|it| (false, it)).boxed()]);
         steps.extend(order.map(|_| send(Duration::ZERO).map(|it| (true, it)).boxed()));
-        while let Some((was_sent, step)) = steps.next().await {
+        let mut fallback = pin!(self.force_in_time(transaction, deadline).fuse());
+        let mut is_submitting = order.is_some() && !is_forced;
+        loop {
+            let (was_sent, step) = tokio::select! {
+                step = steps.next() => step?,
+                () = &mut fallback, if is_submitting => continue,
+            };
             match step {
                 Step::Decided(decision) => return Some(decision),
                 Step::Done => {}
                 Step::Refused(refusal) => match last_refusal.insert(refusal).code.retry() {
                     // Nothing changes until the caller has mended its token.
-                    Retry::Never => break,
-                    Retry::CheckFate => {}
+                    Retry::Never => return None,
+                    Retry::CheckFate => is_submitting &= !was_sent,
                     _ => steps.extend(was_sent.then(|| send(PAUSE).map(|it| (true, it)).boxed())),
                 },
             }
         }
-        None
+    }
+
+    /// Forces a transaction that the members have left unconfirmed. Once it has expired, it can be
+    /// neither forced nor proved dead while they are silent, and its key would be stuck.
+    async fn force_in_time(&self, transaction: &Transaction, deadline: Instant) {
+        let life = Duration::from_millis(transaction.id().expiry_ms().saturating_sub(now_ms()));
+        if life < PAUSE {
+            return;
+        }
+        let patience = ((deadline - Instant::now()) / 2).clamp(LEAST_PATIENCE, MOST_PATIENCE);
+        sleep(patience.min(life / 2)).await;
+        while let Step::Refused(refusal) = self.send(transaction, true).await
+            && !refusal.code.retry().is_final()
+        {
+            sleep(PAUSE).await;
+        }
     }
 
     async fn send(&self, transaction: &Transaction, is_forced: bool) -> Step {
@@ -313,18 +343,15 @@ fn paid(transaction: &Transaction, inclusion: &Inclusion) -> Step {
 }
 
 /// Hexadecimal, so that no key can name another directory, and no two differ only in case.
-fn attempt_name(key: &str, attempt: u64) -> String {
-    format!("{}.{attempt}.lktx", hex::encode(key))
+fn stem(key: &str, attempt: u64) -> String {
+    format!("{}.{attempt}", hex::encode(key))
 }
 
-fn proof_name(key: &str, attempt: u64, copy: usize) -> String {
-    match copy {
-        0 => format!("{}.{attempt}.proof", hex::encode(key)),
-        _ => format!("{}.{attempt}.{copy}.proof", hex::encode(key)),
-    }
+fn transaction_name(stem: &str) -> String {
+    format!("{stem}.lktx")
 }
 
-/// The inverse of [`attempt_name`].
+/// The key and the attempt's number in a [`transaction_name`].
 fn parse_name(name: &str) -> Option<(String, u64)> {
     let (stem, attempt) = name.strip_suffix(".lktx")?.split_once('.')?;
     Some((String::from_utf8(hex::decode(stem).ok()?).ok()?, attempt.parse().ok()?))

@@ -383,12 +383,20 @@ async fn a_ledger_that_has_moved_is_found_through_the_members() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "a true proof is called false")]
-async fn known_issue_one_server_that_is_behind_makes_a_true_proof_false() {
+async fn one_server_that_is_behind_makes_no_true_proof_false() {
     let mut network = Network::new(Behaviour::Honest).await;
     network.hand_over(4, &[]).await;
     network.switch_off(1).await;
     let paid = network.chain.certify(&[network.transaction(0)]).remove(0);
     let verified = network.client(Options::default()).check(&paid).await;
     assert!(!matches!(verified, Err(Error::FalseProof(_))), "a true proof is called false");
+}
+
+#[tokio::test]
+async fn a_proof_of_a_later_epoch_is_false_once_a_quorum_says_that_there_is_none() {
+    let mut network = Network::new(Behaviour::Honest).await;
+    network.hand_over(4, &[]).await;
+    let claimed = network.chain.certify(&[network.transaction(0)]).remove(0);
+    let verified = eventually(network.client(Options::default()).wait_honoured(&claimed)).await;
+    assert!(matches!(verified, Err(Error::FalseProof(_))), "{verified:?}");
 }

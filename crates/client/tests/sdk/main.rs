@@ -11,3 +11,5 @@ mod member;
 mod reading;
 mod stage;
 mod submitting;
+mod wallet;
+mod wallet_vectors;

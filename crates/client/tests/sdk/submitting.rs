@@ -190,7 +190,7 @@ async fn a_member_that_calls_a_live_transaction_expired_is_avoided() {
 #[tokio::test]
 async fn plain_flaws_are_refused_without_asking_anyone() {
     let stage = Stage::new(&[Honest; 4]).await;
-    let (client, large) = (stage.client().await, vec![0; (64 << 10) + 1]);
+    let (client, large) = (stage.client().await, vec![0; (128 << 10) + 1]);
     let flawed = [
         (draft(&stage, &large), Code::Oversized),
         (TransactionDraft { network: NetworkId([9; 8]), ..draft(&stage, b"") }, Code::WrongNetwork),
@@ -200,6 +200,15 @@ async fn plain_flaws_are_refused_without_asking_anyone() {
         assert_eq!(refusal(client.submit(draft.sign(&stage.fixture.sender)).await), code);
     }
     assert_eq!(stage.received(), [0; 4]);
+}
+
+#[tokio::test]
+async fn a_size_that_a_later_committee_may_allow_is_refused_only_by_more_than_f() {
+    let (stage, large) =
+        (Stage::new(&[Refuser(Code::Oversized); 4]).await, vec![0; (64 << 10) + 1]);
+    let transaction = draft(&stage, &large).sign(&stage.fixture.sender);
+    assert_eq!(refusal(stage.client().await.submit(transaction).await), Code::Oversized);
+    assert!(stage.received().iter().filter(|count| **count > 0).count() >= 2);
 }
 
 #[tokio::test]

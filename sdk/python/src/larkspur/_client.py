@@ -39,7 +39,7 @@ from ._ordered import OrderedStream
 from ._rpc import Response, Server, as_refusal
 from ._submit import Outcome, Submission
 from ._transaction import SenderKey, Transaction, default_lifetime_ms
-from ._verifier import Verifier
+from ._verifier import Paid, Verifier, claimed_round
 from .v1 import common_pb2, ledger_pb2, member_pb2
 
 T = TypeVar("T")
@@ -212,7 +212,7 @@ class Client:
         for transaction in transactions:
             if not transaction.well_signed:
                 with suppress(Invalid):
-                    transaction.verify(self.committee)
+                    transaction.verify_signed(self.committee)
 
     async def _wait_for_room(self, count: int) -> None:
         """Lets the event loop run, and serves callers in the order in which they came."""
@@ -352,6 +352,34 @@ class Client:
             return self.verifier.forced_proof(data, digest)
         digest = await self._digest(decode(data, SettlementProof.read).round)
         return self.verifier.settlement_proof(data, digest)
+
+    async def verify_payment(
+        self,
+        proof: bytes,
+        *,
+        sender: bytes | None,
+        payload: bytes,
+        transaction: bytes | None = None,
+    ) -> Paid:
+        """`Verifier.payment`, with any closing proofs fetched, and the Ethereum node asked.
+
+        A `Refusal`, or the code `wrong_epoch`, says nothing against the proof.
+        """
+        claimed = claimed_round(proof)
+        verify = partial(
+            self.verifier.payment,
+            sender=sender,
+            payload=payload,
+            transaction=transaction,
+            round_digest=await self._digest(claimed) if claimed else None,
+        )
+        try:
+            return verify(proof)
+        except Invalid as flaw:
+            if flaw.code != "wrong_epoch":
+                raise
+        await self.refresh_committees()
+        return verify(proof)
 
     async def _digest(self, claimed: FinalRound) -> bytes | None:
         return await self._node.digest(claimed.round) if self._node else None
@@ -603,7 +631,7 @@ class Client:
         if not isinstance(transaction, Transaction):
             raise TypeError("fate needs the signed transaction: look an id up with `inclusion`")
         try:
-            transaction.verify(self.committee)
+            transaction.verify_signed(self.committee)
         except Invalid as error:
             raise Refusal(error.code, "the transaction is not valid on this network") from error
         final = None

@@ -6,14 +6,31 @@ from contextlib import suppress
 from itertools import takewhile
 from pathlib import Path
 
+MARK = "larkspur-wallet"
+"""This file, whatever it holds, tells a wallet from an empty mount point."""
+
 
 class Directory:
+    @classmethod
+    def make(cls, path: str | os.PathLike[str]) -> None:
+        Path(path).mkdir(parents=True, exist_ok=True)
+        Path(path, MARK).touch(exist_ok=False)
+        _sync(Path(path, MARK))
+        _sync(cls(path).path)
+
     def __init__(self, path: str | os.PathLike[str]) -> None:
         self.path = Path(path).resolve()
-        self.path.mkdir(parents=True, exist_ok=True)
+        if not self.path.exists():
+            raise self.no_wallet()
         # An earlier process may have made any directory whose parent is writable, and then crashed.
         for parent in takewhile(lambda it: os.access(it, os.R_OK | os.W_OK), self.path.parents):
             _sync(parent)
+
+    def no_wallet(self) -> FileNotFoundError:
+        return FileNotFoundError(
+            f"{self.path} holds no wallet. If it has never held one, create the file `{MARK}` in "
+            "it. Otherwise find that wallet, as a new one would pay its keys again"
+        )
 
     def names(self) -> list[str]:
         return os.listdir(self.path)

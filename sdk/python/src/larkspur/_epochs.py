@@ -89,6 +89,11 @@ class Committees:
         """All that it has learnt, as a `.lkcp` file for an offline verifier."""
         return b"".join(proof.encoded for proof in self._closings)
 
+    def closing_proof(self, epoch: int) -> bytes | None:
+        """That of one epoch, if it is known."""
+        index = epoch - self.pinned.epoch
+        return self._closings[index].encoded if 0 <= index < len(self._closings) else None
+
     def nearest(self, epoch: int) -> Committee:
         """The committee of `epoch`. If that is not known, the pinned or the newest one."""
         return self._committees[self._index(epoch)]

@@ -218,7 +218,7 @@ class AbsenceProof:
 
     def verify(self, committee: Committee) -> None:
         self.round.verify(committee)
-        self.transaction.verify(committee)
+        self.transaction.verify_signed(committee)
         message = tagged(b"absence", self.round.digest + self.id)
         require_ed25519(committee.require_ledger_key(), message, self.signature, "ledger")
         dead = self.round.decides(self.transaction)

@@ -90,6 +90,11 @@ class Transaction:
     def verify(self, committee: Committee) -> None:
         committee.require_network(self.network)
         _require_fit(committee, len(self.encoded) - _FRONT.size - 64)
+        self.verify_signed(committee)
+
+    def verify_signed(self, committee: Committee) -> None:
+        """Checks all but its size, which a later committee may allow."""
+        committee.require_network(self.network)
         require_ed25519(self.sender, tagged(b"tx", self.id[8:]), self.signature, "sender")
         object.__setattr__(self, "well_signed", True)
 

@@ -43,6 +43,13 @@ class Paid:
         return self.proof.position
 
 
+def claimed_round(proof: bytes) -> FinalRound | None:
+    """The round that a settlement proof or a forced proof rests on, unverified."""
+    if proof.startswith(b"LKSP"):
+        return decode(proof, SettlementProof.read).round
+    return decode(proof, ForcedProof.read).round if proof.startswith(b"LKFP") else None
+
+
 class Verifier:
     """Needs no network. Each method returns what it verified, or raises `Invalid`.
 
@@ -77,6 +84,7 @@ class Verifier:
         sender: bytes | None,
         payload: bytes,
         transaction: bytes | None = None,
+        round_digest: bytes | None = None,
     ) -> Paid:
         """Verifies that a pre-confirmation, settlement proof or forced proof is of this payment.
 
@@ -86,16 +94,17 @@ class Verifier:
         """
         proved: Preconfirmation | SettlementProof | ForcedProof
         if proof.startswith(b"LKSP"):
-            proved = self.settlement_proof(proof)
+            proved = self.settlement_proof(proof, round_digest)
         elif proof.startswith(b"LKFP"):
-            proved = self.forced_proof(proof)
+            proved = self.forced_proof(proof, round_digest)
         else:
             proved = self.preconfirmation(proof)
         paid = proved.transaction if isinstance(proved, Preconfirmation) else None
         if paid is None:
             if transaction is None:
                 raise Invalid("mismatch", "the proof does not show what was paid")
-            paid = self.transaction(transaction)
+            paid = Transaction.decode(transaction)
+            paid.verify_signed(self.committee)
         require(paid.id == proved.id, "mismatch", "the proof is of another transaction")
         require(sender in (None, paid.sender), "mismatch", "the payment is from another sender")
         require(paid.payload == payload, "mismatch", "the payment has another payload")

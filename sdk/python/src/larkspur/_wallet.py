@@ -4,15 +4,15 @@ import asyncio
 import os
 import re
 import time
-from collections.abc import Iterator
 from contextlib import suppress
 from dataclasses import dataclass
 from itertools import count
 
 from ._client import Client
-from ._directory import Directory
+from ._directory import MARK, Directory
 from ._errors import DamagedWallet, Invalid, KeyReused, Refusal, Retry
 from ._ledger import Dead
+from ._saved_proofs import UNDECIDED, SavedProofs
 from ._submit import Confirmed, Refused, Unknown
 from ._transaction import SenderKey, Transaction, default_lifetime_ms
 from ._verifier import Paid
@@ -21,6 +21,9 @@ _MAX_KEY_BYTES = 100
 _CANCELLED = b"cancelled\n"
 # Before a refused transaction is sent again, and before the ledger is first asked for its fate.
 _PAUSE_S = 1.0
+# The bounds on how long `pay` leaves a transaction to the members. A change of leader takes less.
+_LEAST_PATIENCE_S, _MOST_PATIENCE_S = 3.0, 15.0
+_ATTEMPT = re.compile(r"((?:[0-9a-f]{2})+)\.([0-9]+)\.lktx")
 
 
 @dataclass(frozen=True, slots=True)
@@ -47,6 +50,15 @@ class Wallet:
     `deadline_s`. After any error the payment may yet be made: use the same key again.
     """
 
+    @staticmethod
+    def create(directory: str | os.PathLike[str]) -> None:
+        """Makes the directory of a new wallet. Raises `FileExistsError` if that has been done.
+
+        Do not call it at each start: in the place of a wallet that is lost or not mounted, a new
+        one pays every key again.
+        """
+        Directory.make(directory)
+
     def __init__(
         self,
         client: Client,
@@ -61,12 +73,14 @@ class Wallet:
             raise ValueError("lifetime_ms must be from 1 to the network's max_lifetime_ms")
         self._client, self._sender, self._lifetime_ms = client, sender, lifetime_ms
         self._files = Directory(directory)
+        self._proofs = SavedProofs(self._files, client.verifier)
 
     async def pay(self, key: str, payload: bytes) -> Payment:
         """Makes the payment that `key` names, unless it has been made.
 
         The key is yours, such as an order's number, and has at most 100 bytes. With another payload
-        it raises `KeyReused`.
+        it raises `KeyReused`. If the members have not confirmed it after half of the call's time,
+        it is forced too, as that is impossible once it has expired.
         """
         return await self._run(key, _Call(bytes(memoryview(payload))))
 
@@ -86,9 +100,10 @@ class Wallet:
 
     def unfinished(self) -> dict[str, bytes]:
         """The payloads, by key, of payments that are not known to be paid or cancelled."""
+        self._require_wallet()
         names, found = set(self._files.names()), {}
         for name in sorted(names):
-            if match := re.fullmatch(r"((?:[0-9a-f]{2})+)\.([0-9]+)\.lktx", name):
+            if match := _ATTEMPT.fullmatch(name):
                 stem, attempt = match[1], int(match[2])
                 if f"{stem}.{attempt + 1}.lktx" in names:
                     continue
@@ -106,92 +121,110 @@ class Wallet:
         stem, attempts = key.encode().hex(), count()
         deadline = asyncio.get_running_loop().time() + self._client.options.deadline_s
         while True:
-            attempt = next(attempts)
-            transaction = await asyncio.to_thread(self._claim, f"{stem}.{attempt}.lktx", call)
+            number = next(attempts)
+            attempt, successor = f"{stem}.{number}", f"{stem}.{number + 1}.lktx"
+            transaction = await self._claim(attempt, successor, call)
             if transaction is None:
                 return Cancelled()
-            if self._files.read(f"{stem}.{attempt + 1}.lktx") is not None:
+            if self._files.read(successor) is not None:
                 continue
-            for proof in self._proofs(f"{stem}.{attempt}"):
-                # One that cannot be verified offline is merely fetched again.
-                if isinstance(paid := self._verify(proof, transaction), Paid):
-                    return paid
-            found = None
+            undecided = []
+            for proof, verdict in self._proofs.verdicts(attempt, transaction):
+                if isinstance(verdict, Paid):
+                    return verdict
+                if verdict.code in UNDECIDED:
+                    undecided.append(proof)
+            found: Paid | Dead | None = None
             with suppress(TimeoutError):
                 async with asyncio.timeout_at(deadline):
-                    found = await self._decide(transaction, call)
+                    found = await self._verify_online(undecided, transaction)
+                    found = found or await self._decide(transaction, call, deadline)
             if isinstance(found, Paid):
-                return await asyncio.to_thread(self._save, f"{stem}.{attempt}", found)
+                return await asyncio.to_thread(self._proofs.save, attempt, found)
             # If our clock says that it still lives, it is behind, and a new one would die too.
             is_clock_behind = call.payload is not None and transaction.expiry_ms > _now_ms()
             if found is None or is_clock_behind:
                 return Unknown(transaction, call.refusal)
 
-    def _claim(self, name: str, call: _Call) -> Transaction | None:
-        """The transaction under `name`, or None if it is cancelled. The first caller decides."""
-        if call.payload is None:
-            return self._decode(name, self._files.create(name, _CANCELLED))
-        committee, expiry_ms = self._client.committee, _now_ms() + self._lifetime_ms
-        ours = self._sender.sign(
-            committee, call.payload, ledger_only=call.is_forced, expiry_ms=expiry_ms
-        )
-        saved = self._decode(name, self._files.create(name, ours.encoded))
-        if saved and (saved.sender, saved.payload) != (ours.sender, ours.payload):
+    async def _claim(self, attempt: str, successor: str, call: _Call) -> Transaction | None:
+        """The attempt's transaction, or None if it is cancelled. The first caller decides."""
+        name = f"{attempt}.lktx"
+        # Read first, so that the attempt was written before them.
+        was_begun = any(self._files.read(it) is not None for it in (successor, f"{attempt}.proof"))
+        proposed = self._files.read(name)
+        if was_begun and proposed in (None, _CANCELLED):
+            path = self._files.path / name
+            raise DamagedWallet(f"{path} has lost its transaction, as later files of its key show")
+        if proposed is None:
+            self._require_wallet()
+            proposed = _CANCELLED if call.payload is None else await self._sign(call.payload, call)
+        saved = self._decode(name, await asyncio.to_thread(self._files.create, name, proposed))
+        ours = (self._sender.public, call.payload)
+        if saved and call.payload is not None and (saved.sender, saved.payload) != ours:
             raise KeyReused("this key was first used with another payload or sender")
         return saved
 
+    def _require_wallet(self) -> None:
+        """Only in a wallet does a missing attempt show that none was made. 0.2.0 made no mark."""
+        if self._files.read(MARK) is None:
+            if not any(map(_ATTEMPT.fullmatch, self._files.names())):
+                raise self._files.no_wallet()
+            self._files.create(MARK, b"")
+
+    async def _sign(self, payload: bytes, call: _Call) -> bytes:
+        if len(payload) > self._client.committee.parameters.max_payload_bytes:
+            # It may have been raised. If nobody answers, nothing is signed beyond the known limit.
+            with suppress(Refusal):
+                await self._client.refresh_committees()
+        expiry_ms = _now_ms() + self._lifetime_ms
+        return self._sender.sign(
+            self._client.committee, payload, ledger_only=call.is_forced, expiry_ms=expiry_ms
+        ).encoded
+
     def _decode(self, name: str, saved: bytes) -> Transaction | None:
+        if saved == _CANCELLED:
+            return None
         try:
-            return None if saved == _CANCELLED else self._client.verifier.transaction(saved)
+            transaction = Transaction.decode(saved)
+            transaction.verify_signed(self._client.committee)
         except Invalid as error:
             path = self._files.path / name
             raise DamagedWallet(f"{path} is damaged, or is another network's: {error}") from None
-
-    def _proofs(self, attempt: str) -> Iterator[bytes]:
-        for name in _proof_names(attempt):
-            if (proof := self._files.read(name)) is None:
-                return
-            yield proof
-
-    def _verify(self, proof: bytes, saved: Transaction) -> Paid | Invalid:
-        try:
-            return self._client.verifier.payment(
-                proof, sender=saved.sender, payload=saved.payload, transaction=saved.encoded
-            )
-        except Invalid as flaw:
-            return flaw
+        return transaction
 
     def _seems_paid(self, attempt: str, saved: bytes) -> bool:
         """Whether the attempt has a proof that is not known to be damaged."""
-        for proof in self._proofs(attempt):
-            try:
-                paid = self._verify(proof, self._client.verifier.transaction(saved))
-            except Invalid:
-                return True
-            if isinstance(paid, Paid) or paid.code in ("needs_chain", "wrong_epoch"):
-                return True
-        return False
+        with suppress(DamagedWallet):
+            if transaction := self._decode(attempt, saved):
+                verdicts = self._proofs.verdicts(attempt, transaction)
+                return any(isinstance(it, Paid) or it.code in UNDECIDED for _, it in verdicts)
+        return self._files.read(f"{attempt}.proof") is not None
 
-    def _save(self, attempt: str, ours: Paid) -> Paid:
-        """Saves a proof after any that do not verify. Another caller's may have come first."""
-        encoded = ours.proof.encoded
-        for name in _proof_names(attempt):
-            if (saved := self._files.create(name, encoded)) == encoded:
-                break
-            if isinstance(first := self._verify(saved, ours.transaction), Paid):
-                return first
-            # Otherwise every call would add one more that cannot be verified offline.
-            if isinstance(self._verify(encoded, ours.transaction), Invalid):
-                break
-        return ours
+    async def _verify_online(self, proofs: list[bytes], saved: Transaction) -> Paid | None:
+        """For proofs that the directory lacks the means to check, as one of 0.2.0 does."""
+        for proof in proofs:
+            with suppress(Invalid, Refusal):
+                paid = await self._client.verify_payment(
+                    proof, sender=None, payload=saved.payload, transaction=saved.encoded
+                )
+                if paid.transaction.id == saved.id:
+                    return paid
+        return None
 
-    async def _decide(self, transaction: Transaction, call: _Call) -> Paid | Dead | None:
+    async def _decide(
+        self, transaction: Transaction, call: _Call, deadline: float
+    ) -> Paid | Dead | None:
         """Sends the transaction while it asks for its fate, until either decides or both end."""
         pause_s = 0 if call.payload is None else _PAUSE_S
         tasks = [asyncio.create_task(self._fate(transaction, pause_s))]
         if call.payload is not None:
-            send = self._force if call.is_forced or transaction.ledger_only else self._submit
-            tasks.append(asyncio.create_task(send(transaction, call)))
+            is_forced = call.is_forced or transaction.ledger_only
+            send = (
+                self._force(transaction, call)
+                if is_forced
+                else self._pay(transaction, call, deadline)
+            )
+            tasks.append(asyncio.create_task(send))
         try:
             for ended in asyncio.as_completed(tasks):
                 try:
@@ -208,6 +241,24 @@ class Wallet:
                 task.cancel()
             await asyncio.gather(*tasks, return_exceptions=True)
 
+    async def _pay(self, transaction: Transaction, call: _Call, deadline: float) -> Paid | None:
+        fallback = asyncio.create_task(self._force_in_time(transaction, deadline))
+        try:
+            return await self._submit(transaction, call)
+        finally:
+            fallback.cancel()
+
+    async def _force_in_time(self, transaction: Transaction, deadline: float) -> None:
+        """Once expired, it can be neither forced nor proved dead while members are silent."""
+        life_s = (transaction.expiry_ms - _now_ms()) / 1000
+        if life_s < _PAUSE_S:
+            return
+        patience_s = max((deadline - asyncio.get_running_loop().time()) / 2, _LEAST_PATIENCE_S)
+        await asyncio.sleep(min(patience_s, _MOST_PATIENCE_S, life_s / 2))
+        # The caller is told the members' refusal, and not the ledger's.
+        with suppress(Refusal):
+            await self._force(transaction, _Call(None))
+
     async def _submit(self, transaction: Transaction, call: _Call) -> Paid:
         while not isinstance(outcome := await self._client.submit(transaction), Confirmed):
             if isinstance(outcome, Refused) and outcome.refusal.retry.is_final:
@@ -217,7 +268,8 @@ class Wallet:
         return Paid(transaction, outcome.preconfirmation)
 
     async def _force(self, transaction: Transaction, call: _Call) -> None:
-        while True:
+        # On Ethereum that takes an account, so this can only wait for the fate.
+        while not self._client.committee.contract:
             try:
                 await self._client.force(transaction)
                 return
@@ -234,10 +286,6 @@ class Wallet:
             fate = await self._client.wait_fate(transaction)
             return fate if isinstance(fate, Dead) else Paid(transaction, fate.proof)
         return None
-
-
-def _proof_names(attempt: str) -> Iterator[str]:
-    return (f"{attempt}.{copy}.proof" if copy else f"{attempt}.proof" for copy in count())
 
 
 def _now_ms() -> int:

@@ -4,10 +4,11 @@ import { randomUUID } from "node:crypto";
 import fs from "node:fs";
 import { dirname, join } from "node:path";
 
-import type { WalletStore } from "../wallet.js";
+import { noWallet, type WalletStore } from "../wallet-store.js";
 
-export function openDirectory(path: string): WalletStore {
-  fs.mkdirSync(path, { recursive: true });
+export function openDirectory(path: string, isNew = false): WalletStore {
+  if (isNew) fs.mkdirSync(path, { recursive: true });
+  if (!fs.statSync(path, { throwIfNoEntry: false })) throw noWallet(path);
   const dir = fs.realpathSync(path);
   // An earlier process may have made any directory whose parent is writable, and then crashed.
   for (let it = dir; ; it = dirname(it)) {

@@ -72,6 +72,12 @@ export class Committees {
     return concatBytes(...this.#closings.map(encodeClosingProof));
   }
 
+  /** @internal That of one epoch, if it is known. */
+  closingProof(epoch: bigint): Uint8Array | undefined {
+    const proof = this.#closings[Number(epoch - this.pinned.epoch)];
+    return proof && encodeClosingProof(proof);
+  }
+
   /** The two closing proofs of one epoch that stopped it. `findEvidence` makes a file of them. */
   get rivals(): readonly [ClosingProof, ClosingProof] | undefined {
     return this.#rivals;

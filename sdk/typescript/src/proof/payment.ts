@@ -3,14 +3,20 @@
 import { equalBytes } from "@noble/curves/utils.js";
 import { utf8ToBytes } from "@noble/hashes/utils.js";
 
-import type { Hex } from "./codec.js";
-import type { Trusted } from "./epochs.js";
+import { decode, type Hex, Reader } from "./codec.js";
+import { Committees, type Trusted } from "./epochs.js";
 import { ensure } from "./error.js";
 import { withJson } from "./json.js";
 import { type Position, UpperBound } from "./position.js";
 import { type Preconfirmation, verifyPreconfirmation } from "./preconfirmation.js";
-import { type LedgerProof, verifyForcedProof, verifySettlementProof } from "./settlement.js";
-import { type Transaction, verifyTransaction } from "./transaction.js";
+import {
+  type FinalRound,
+  type LedgerProof,
+  readFinalRound,
+  verifyForcedProof,
+  verifySettlementProof,
+} from "./settlement.js";
+import { checkSigned, readTransaction, type Transaction } from "./transaction.js";
 
 /** A transaction that has a position for ever. */
 export interface Paid {
@@ -30,6 +36,8 @@ export interface ExpectedPayment {
   readonly payload: Uint8Array | string;
   /** The signed transaction. The ledger's proofs need it, as they name only its id. */
   readonly transaction?: Uint8Array | undefined;
+  /** On Ethereum they also need the contract's digest of their round. `Ledger.verifyPayment` gets it. */
+  readonly roundDigest?: Hex | undefined;
 }
 
 /** Verifies, with no network, that `proof` is of the expected payment. Throws a `ProofError` if not. */
@@ -47,10 +55,11 @@ export function verifyPayment(
   const preconfirmation = ["LKFP", "LKSP"].includes(magic)
     ? undefined
     : verifyPreconfirmation(trusted, proof);
-  const proved = preconfirmation ?? verifyFinal(trusted, proof);
+  const proved = preconfirmation ?? verifyFinal(trusted, proof, expected.roundDigest);
   const transaction =
     preconfirmation?.transaction ??
-    (expected.transaction && verifyTransaction(trusted, expected.transaction));
+    (expected.transaction &&
+      checkSigned(Committees.from(trusted).newest, decode(expected.transaction, readTransaction)));
   ensure(!!transaction, "mismatch", "the proof does not show what was paid");
   ensure(transaction.id === proved.id, "mismatch", "the proof is of another transaction");
   const isFromSender = sender === null || transaction.sender === sender.toLowerCase();
@@ -63,6 +72,12 @@ export function verifyPayment(
 export function paidBy(transaction: Transaction, { position, bytes }: LedgerProof): Paid {
   const isBound = magicOf(bytes) === "LKFP" && !transaction.ledgerOnly;
   return { transaction, position: isBound ? new UpperBound(position) : position, proof: bytes };
+}
+
+/** The round that a settlement proof or a forced proof rests on, unverified. */
+export function roundIn(proof: Uint8Array): FinalRound | undefined {
+  if (!["LKFP", "LKSP"].includes(magicOf(proof))) return undefined;
+  return readFinalRound(new Reader(proof.subarray(5)));
 }
 
 function magicOf(proof: Uint8Array): string {

@@ -18,7 +18,7 @@ import {
   readInclusion,
 } from "./preconfirmation.js";
 import { signaturesHash } from "./signatures.js";
-import { checkSlot, checkTransaction, readTransaction, type Transaction } from "./transaction.js";
+import { checkSlot, checkSigned, readTransaction, type Transaction } from "./transaction.js";
 
 const MAX_INBOX_BYTES = 6 << 20;
 
@@ -249,7 +249,7 @@ export function verifyAbsenceProof(trusted: Trusted, bytes: Uint8Array): Absence
   }));
   const { id } = transaction;
   checkFinalRound(committee, round);
-  checkTransaction(committee, transaction);
+  checkSigned(committee, transaction);
   checkLedgerSigned(committee, tagged("absence", hexToBytes(round.digest + id)), signature);
   ensure(
     decides(round, transaction),

@@ -76,11 +76,18 @@ export function readTransaction(reader: Reader): Transaction {
 }
 
 export function checkTransaction(committee: Committee, transaction: Transaction): void {
-  const { id, after, network, sender, payload, signature } = transaction;
+  committee.checkNetwork(transaction.network);
+  checkSize(committee, transaction.payload, transaction.after);
+  checkSigned(committee, transaction);
+}
+
+/** Checks all but its size, which a later committee may allow. */
+export function checkSigned(committee: Committee, transaction: Transaction): Transaction {
+  const { id, network, sender, signature } = transaction;
   committee.checkNetwork(network);
-  checkSize(committee, payload, after);
   const holds = ed25519Holds(sender, signedMessage(id), signature);
   ensure(holds, "bad_signature", "the sender's signature does not verify");
+  return transaction;
 }
 
 /** Requires that its flags allow it in a slot that is forced, or in one that is not. */

@@ -116,11 +116,11 @@ async fn known_issue_a_rival_of_an_unsettled_closing_proof_stops_a_follower_unti
 
 /// These members confirm nothing.
 #[tokio::test]
-#[should_panic(expected = "the key can no longer be forced")]
-async fn known_issue_a_wallet_cannot_force_once_its_attempt_has_expired() {
+async fn a_wallet_gets_past_a_silent_committee_even_once_its_attempt_has_expired() {
     let ((stage, chain), dir) = (Stage::new().await, tempfile::tempdir().unwrap());
     let options = Options { deadline: Duration::from_secs(3), ..Options::default() };
     let client = Client::new(stage.committee.clone(), options).unwrap();
+    Wallet::create(&dir).unwrap();
     let mut wallet = Wallet::open(client, chain.fixture.sender, &dir).unwrap();
     wallet.lifetime = Duration::from_secs(2);
     _ = wallet.pay("order", b"5").await.unwrap();

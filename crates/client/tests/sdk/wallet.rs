@@ -1,0 +1,224 @@
+//! What a wallet knows after a restart, a change of committee, or the loss of its directory.
+
+use std::{
+    fs,
+    path::Path,
+    sync::{Arc, Mutex},
+    time::{Duration, SystemTime},
+};
+
+use futures::{
+    FutureExt,
+    future::{self, BoxFuture},
+};
+use larkspur_api::{server::epochs, v1::ledger_server::LedgerServer};
+use larkspur_client::{
+    Client, EthereumNode, ExpectedPayment, Fate, Options, Outcome, Payment, Refusal, Slot, Wallet,
+    WalletError,
+};
+use larkspur_proof::{
+    Batch, ClosingProof, Committees, Digest, Inbox, Position, Round, RoundHeader, Transaction,
+    TransactionDraft, TxId, Via, fixtures::Fixture,
+};
+use tempfile::TempDir;
+use tonic::service::Routes;
+
+use crate::{
+    member::Behaviour,
+    stage::{Stage, serve},
+};
+
+pub fn new_directory() -> TempDir {
+    let dir = TempDir::new().unwrap();
+    Wallet::create(&dir).unwrap();
+    dir
+}
+
+pub fn payments(stage: &Stage) -> usize {
+    stage.chain.batches.borrow().iter().flat_map(Batch::positions).count()
+}
+
+/// Removes the files that 0.2.0 did not write.
+fn keep_only_attempts_and_proofs(dir: &Path) {
+    for path in fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path()) {
+        if path.extension().is_none_or(|it| it != "lktx" && it != "proof") {
+            fs::remove_file(path).unwrap();
+        }
+    }
+}
+
+fn now_ms() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64
+}
+
+/// Members that confirm anything, at the present log time.
+pub async fn stage() -> Stage {
+    let stage = Stage::new(&[Behaviour::Lax; 4]).await;
+    stage.chain.set_log_time(now_ms());
+    stage
+}
+
+/// The same in a second epoch, which doubles the limit on payloads. The ledger has the closing proof.
+async fn stage_after_a_change() -> Stage {
+    let mut stage = stage().await;
+    let next = stage.fixture.successor(0..4, |file| file.parameters.max_payload_bytes *= 2);
+    let mut known = Committees::from(stage.fixture.committee.clone());
+    known.learn(&ClosingProof::of(&stage.chain.close(&next)).unwrap()).unwrap();
+    let closings = Routes::from(epochs::router(move || Arc::new(known.clone())));
+    let ledger = closings.add_service(LedgerServer::new(stage.ledger.clone()));
+    stage.options.ledger_url = Some(serve(ledger).await);
+    stage
+}
+
+/// No member and no ledger is at these addresses.
+pub async fn offline(fixture: &Fixture) -> Options {
+    let nobody = serve(Routes::default()).await;
+    let member_urls = fixture.committee.ids().map(|id| (id, nobody.clone())).collect();
+    Options { member_urls, ledger_url: Some(nobody), ..Options::default() }
+}
+
+/// The wallet of a new process, which has only the first committee file.
+pub fn wallet(fixture: &Fixture, options: Options, dir: &Path) -> Wallet {
+    let client = Client::new(fixture.committee.clone(), options).unwrap();
+    Wallet::open(client, fixture.sender.clone(), dir).unwrap()
+}
+
+/// Asks a new process that has no network.
+async fn assert_stays_paid(fixture: &Fixture, dir: &Path, paid: Payment) {
+    assert!(matches!(paid, Payment::Paid(_)), "{paid:?}");
+    let options = Options { deadline: Duration::from_secs(1), ..offline(fixture).await };
+    let later = wallet(fixture, options, dir).cancel("order").await.unwrap();
+    assert!(!matches!(later, Payment::Unknown { .. }), "what was paid is now unknown");
+    assert_eq!(later, paid);
+}
+
+#[tokio::test]
+async fn a_payment_within_a_raised_limit_is_not_called_damaged() {
+    let (stage, dir) = (stage_after_a_change().await, new_directory());
+    let client = stage.client().await;
+    client.refresh_committees().await.unwrap();
+    let first = Wallet::open(client, stage.fixture.sender.clone(), &dir).unwrap();
+    let paid = first.pay("order", &vec![0; 100_000]).await.unwrap();
+    assert!(matches!(paid, Payment::Paid(_)), "{paid:?}");
+
+    let later = wallet(&stage.fixture, stage.options, dir.path()).cancel("order").await;
+    assert!(!matches!(later, Err(WalletError::Damaged(..))), "a true payment is called damaged");
+    assert_eq!(later.unwrap(), paid);
+}
+
+#[tokio::test]
+async fn an_offline_wallet_knows_what_it_paid_after_a_change_of_committee() {
+    let (stage, dir) = (stage_after_a_change().await, new_directory());
+    let paid = wallet(&stage.fixture, stage.options, dir.path()).pay("order", b"5").await;
+    assert_stays_paid(&stage.fixture, dir.path(), paid.unwrap()).await;
+}
+
+#[tokio::test]
+async fn a_wallet_whose_directory_is_missing_pays_no_key_again() {
+    let (stage, dir) = (stage().await, new_directory());
+    let paid = wallet(&stage.fixture, stage.options.clone(), dir.path()).pay("order", b"5").await;
+    assert!(matches!(paid, Ok(Payment::Paid(_))), "{paid:?}");
+
+    std::fs::remove_dir_all(&dir).unwrap();
+    if let Ok(again) = Wallet::open(stage.client().await, stage.fixture.sender.clone(), &dir) {
+        _ = again.pay("order", b"5").await;
+    }
+    assert!(payments(&stage) < 2, "one key was paid twice");
+}
+
+/// A contract with at most one round. Forcing closes it at once.
+#[derive(Debug)]
+pub struct Contract(pub Mutex<Option<Inbox>>);
+
+impl Contract {
+    fn answer<T: Send + 'static>(
+        &self,
+        of: impl FnOnce(Option<Inbox>) -> T,
+    ) -> BoxFuture<'_, Result<T, Refusal>> {
+        future::ok(of(self.0.lock().unwrap().clone())).boxed()
+    }
+}
+
+impl EthereumNode for Contract {
+    fn newest(&self) -> BoxFuture<'_, Result<Option<RoundHeader>, Refusal>> {
+        self.answer(|inbox| Some(inbox?.round.header))
+    }
+
+    fn digest(&self, _: Round) -> BoxFuture<'_, Result<Option<Digest>, Refusal>> {
+        self.answer(|inbox| Some(inbox?.round.header.digest()))
+    }
+
+    fn inbox(&self, _: Round) -> BoxFuture<'_, Result<Option<Inbox>, Refusal>> {
+        self.answer(|inbox| inbox)
+    }
+
+    fn slot(&self, id: TxId) -> BoxFuture<'_, Result<Slot, Refusal>> {
+        self.answer(|inbox| {
+            let mut forced = inbox.iter().flat_map(|it| it.entries.transactions());
+            let position = forced.any(|it| *it.id() == id).then_some(FIRST_SLOT);
+            Slot { position, newest: inbox.map(|it| it.round.header) }
+        })
+    }
+
+    fn force(&self, transaction: Transaction) -> BoxFuture<'_, Result<Position, Refusal>> {
+        let log = Fixture::new(4).on_chain().log();
+        let close = || log.round(Round(1), now_ms(), Digest::ZERO, vec![transaction]);
+        self.0.lock().unwrap().get_or_insert_with(close);
+        future::ok(FIRST_SLOT).boxed()
+    }
+}
+
+const FIRST_SLOT: Position = Position { round: Round(1), offset: 0 };
+
+#[tokio::test]
+async fn on_ethereum_a_wallet_believes_the_ledgers_proof_that_it_saved() {
+    let (fixture, dir) = (Fixture::new(4).on_chain(), new_directory());
+    let ethereum = Some(Arc::new(Contract(Mutex::default())) as _);
+    let options = Options { ethereum, ..offline(&fixture).await };
+    let paid = wallet(&fixture, options, dir.path()).force("order", b"5").await;
+    assert_stays_paid(&fixture, dir.path(), paid.unwrap()).await;
+}
+
+#[tokio::test]
+async fn a_wallet_of_0_2_0_fetches_closing_proofs_once_and_then_needs_no_network() {
+    let (stage, dir) = (stage_after_a_change().await, new_directory());
+    let open = || wallet(&stage.fixture, stage.options.clone(), dir.path());
+    let paid = open().pay("order", &vec![0; 100_000]).await.unwrap();
+    keep_only_attempts_and_proofs(dir.path());
+    // This ledger does not have the payment, as if it had pruned it.
+    assert_eq!(open().cancel("order").await.unwrap(), paid);
+    assert_stays_paid(&stage.fixture, dir.path(), paid).await;
+    assert!(matches!(open().pay("next", b"6").await, Ok(Payment::Paid(_))));
+}
+
+#[tokio::test]
+async fn on_ethereum_a_merchant_and_a_wallet_of_0_2_0_ask_their_node() {
+    let (fixture, dir) = (Fixture::new(4).on_chain(), new_directory());
+    let ethereum = Some(Arc::new(Contract(Mutex::default())) as _);
+    let options = Options { ethereum, ..offline(&fixture).await };
+    let open = || wallet(&fixture, options.clone(), dir.path());
+    let Ok(Payment::Paid(paid)) = open().force("order", b"5").await else { panic!("not paid") };
+    let merchant = Client::new(fixture.committee.clone(), options.clone()).unwrap();
+    let expected = ExpectedPayment { sender: None, payload: b"5" };
+    let sale = expected.verify_by(&merchant, &paid.proof, Some(paid.transaction.bytes())).await;
+    assert_eq!(sale, Ok(paid));
+    keep_only_attempts_and_proofs(dir.path());
+    assert_stays_paid(&fixture, dir.path(), open().cancel("order").await.unwrap()).await;
+}
+
+#[tokio::test]
+async fn a_new_client_sends_and_judges_a_transaction_within_a_raised_limit() {
+    let stage = stage_after_a_change().await;
+    let client = || Client::new(stage.fixture.committee.clone(), stage.options.clone()).unwrap();
+    let (payload, key) = (vec![0; 100_000], &stage.fixture.sender);
+    let outcome = client().submit(client().sign(&payload, key)).await;
+    assert!(matches!(outcome, Outcome::Confirmed(it) if it.transaction.is_some()));
+    let draft = client().draft(&payload, Duration::ZERO);
+    let unsent = TransactionDraft { via: Via::Ledger, expiry_ms: 1, ..draft }.sign(key);
+    assert!(matches!(client().fate(&unsent).await, Ok(Fate::Dead(_))));
+}
+
+#[test]
+fn a_wallet_is_created_only_once() {
+    assert!(Wallet::create(new_directory()).is_err());
+}
