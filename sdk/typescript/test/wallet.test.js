@@ -270,7 +270,7 @@ test("a key is only text, and two keys are two payments", async () => {
 
 test("a proof is kept although a later one contradicts it", async () => {
   const dir = await newDirectory();
-  const ledger = { waitFate: silent };
+  const ledger = { committees: client.committees, waitFate: silent };
   const pay = (submit) => new Wallet(clientWith(submit), sender, dir, { ledger }).pay("k", "x");
   const confirmed = (text) => ({
     status: "confirmed",
@@ -287,7 +287,7 @@ test("a proof is kept although a later one contradicts it", async () => {
 
 test("a till takes only the payment that it expects", async () => {
   // The ledger's proof must not come first, as only a pre-confirmation shows its transaction.
-  const options = { ledger: { waitFate: silent } };
+  const options = { ledger: { committees: client.committees, waitFate: silent } };
   const wallet = new Wallet(client, sender, await newDirectory(), options);
   const [paid, other] = await Promise.all([wallet.pay("a", "pay 5"), wallet.pay("b", "pay 5")]);
   const expected = { sender: sender.publicKey, payload: "pay 5" };

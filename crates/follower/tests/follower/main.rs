@@ -14,3 +14,4 @@ mod readers;
 mod senders;
 mod settled;
 mod stage;
+mod wallets;

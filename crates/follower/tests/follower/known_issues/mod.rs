@@ -8,7 +8,7 @@ mod mounts;
 use std::{fs, time::Duration};
 
 use larkspur_archive::{Chunk, Object};
-use larkspur_client::{Client, Code, Error, Key, Options, Payment, Wallet};
+use larkspur_client::{Client, Code, Error, Key};
 use larkspur_follower::{Begin, Role};
 use larkspur_proof::{Committee, Height, Preconfirmation};
 use tokio::time::timeout;
@@ -112,23 +112,4 @@ async fn known_issue_a_rival_of_an_unsettled_closing_proof_stops_a_follower_unti
     stage.settle(&chain).await;
     let goes_on = timeout(PATIENCE, stage.until_height(Height(4))).await;
     goes_on.expect("it stays stopped, though the ledger has chosen its side");
-}
-
-/// These members confirm nothing.
-#[tokio::test]
-async fn a_wallet_gets_past_a_silent_committee_even_once_its_attempt_has_expired() {
-    let ((stage, chain), dir) = (Stage::new().await, tempfile::tempdir().unwrap());
-    let options = Options { deadline: Duration::from_secs(3), ..Options::default() };
-    let client = Client::new(stage.committee.clone(), options).unwrap();
-    Wallet::create(&dir).unwrap();
-    let mut wallet = Wallet::open(client, chain.fixture.sender, &dir).unwrap();
-    wallet.lifetime = Duration::from_secs(2);
-    _ = wallet.pay("order", b"5").await.unwrap();
-    eventually("it is paid", async || match wallet.force("order", b"5").await.unwrap() {
-        Payment::Unknown { last_refusal: Some(refusal) } if refusal.code == Code::Expired => {
-            panic!("the key can no longer be forced")
-        }
-        outcome => matches!(outcome, Payment::Paid(_)).then_some(()),
-    })
-    .await;
 }
