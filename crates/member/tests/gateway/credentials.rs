@@ -154,8 +154,7 @@ async fn a_change_of_issuers_applies_to_open_streams() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "it advises a retry that cannot succeed")]
-async fn known_issue_a_transaction_larger_than_the_anonymous_rate_is_called_rate_limited() {
+async fn a_transaction_larger_than_the_anonymous_rate_is_not_called_rate_limited() {
     let rig = Rig::with(4, |config| config.clients.anonymous_kib_per_second = 256.try_into().ok());
     let mut stream = rig.stream().await;
     stream.send_bytes(vec![vec![0; 300_000].into()]).await;
