@@ -545,7 +545,10 @@ async fn a_quiet_feed_ends_when_its_http1_reader_leaves() {
     let router = Router::new().fallback(async move || {
         let held = held.lock().take();
         let quiet = stream::pending::<Result<Bytes, Infallible>>();
-        Body::from_stream(quiet.inspect(move |_| _ = held.is_some()))
+        (
+            larkspur_api::server::FEED_HEADERS,
+            Body::from_stream(quiet.inspect(move |_| _ = held.is_some())),
+        )
     });
     let (_server, address) = start(router, Options::default()).await;
     let (mut reader, mut head) = (TcpStream::connect(address).await.unwrap(), Vec::new());

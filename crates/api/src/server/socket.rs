@@ -6,7 +6,10 @@ use std::{
     future::poll_fn,
     io::{self, IoSlice},
     pin::Pin,
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     task::{Context, Poll, ready},
 };
 
@@ -38,6 +41,8 @@ pub(super) struct Socket<S> {
     input_charge: Tallied,
     /// `None` without TLS.
     output_charge: Option<Tallied>,
+    /// Set while the end of input means that the client has left, and so fails the output too.
+    pub(super) needs_open_input: Arc<AtomicBool>,
 }
 
 /// Bytes that take no memory once they have all been consumed.
@@ -89,6 +94,7 @@ impl<S: AsyncRead + Unpin> Socket<S> {
             most_unparsed_bytes: 0,
             input_charge: tally.add(0),
             output_charge: is_tls.then(|| tally.add(0)),
+            needs_open_input: Arc::default(),
         }
     }
 
@@ -115,6 +121,19 @@ impl<S: AsyncRead + Unpin> Socket<S> {
         let length = ready!(read)?;
         self.tally.undecrypted_bytes.store(0, Relaxed);
         Poll::Ready(Ok(length > 0))
+    }
+
+    fn charge_input(&mut self) {
+        let bytes = self.input.bytes.capacity()
+            + self.rewritten.bytes.capacity()
+            + self.frames.as_ref().map_or(0, Frames::kept_bytes)
+            + grown_buffers(self.most_unparsed_bytes);
+        self.input_charge.resize(bytes);
+    }
+
+    /// Whether the input has ended. If it has not, the task is woken when more comes.
+    fn has_ended(&mut self, context: &mut Context<'_>) -> io::Result<bool> {
+        Ok(self.input.waiting().is_empty() && self.poll_more(context)? == Poll::Ready(false))
     }
 
     fn poll_input(
@@ -160,16 +179,12 @@ impl<S: AsyncRead + Unpin> AsyncRead for Socket<S> {
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         let polled = self.poll_input(context, buffer);
-        let bytes = self.input.bytes.capacity()
-            + self.rewritten.bytes.capacity()
-            + self.frames.as_ref().map_or(0, Frames::kept_bytes)
-            + grown_buffers(self.most_unparsed_bytes);
-        self.input_charge.resize(bytes);
+        self.charge_input();
         polled
     }
 }
 
-impl<S: AsyncWrite + Unpin> AsyncWrite for Socket<S> {
+impl<S: AsyncRead + AsyncWrite + Unpin> AsyncWrite for Socket<S> {
     fn poll_write(
         self: Pin<&mut Self>,
         context: &mut Context<'_>,
@@ -193,9 +208,16 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Socket<S> {
         self.socket.is_write_vectored()
     }
 
+    /// HTTP/1 reads nothing during a response, but it flushes each time that it is polled.
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         ready!(Pin::new(&mut self.socket).poll_flush(context))?;
         self.output_charge.iter_mut().for_each(|it| it.resize(0));
+        if self.needs_open_input.load(Relaxed) {
+            if self.has_ended(context)? {
+                return Poll::Ready(Err(io::ErrorKind::UnexpectedEof.into()));
+            }
+            self.charge_input();
+        }
         Poll::Ready(Ok(()))
     }
 

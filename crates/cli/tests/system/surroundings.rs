@@ -316,8 +316,7 @@ async fn get(address: SocketAddr, path: &str) -> String {
 }
 
 #[tokio::test]
-#[should_panic(expected = "no answer after a half-close")]
-async fn known_issue_a_request_is_dropped_if_its_sender_closes_its_half() {
+async fn a_request_is_answered_if_its_sender_closes_its_half() {
     let stage = Stage::start(committee_of(4)).await;
     let config = stage.config(MemberId(0));
     for _ in 0..100 {
