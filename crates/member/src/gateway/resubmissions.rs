@@ -22,31 +22,43 @@ use super::{
 const IDS_PER_TURN: usize = 16;
 const ENTRIES_PER_TURN: usize = 64;
 
+/// Why the log answers a transaction.
+pub(super) enum Finding {
+    /// It is the entry with this index.
+    Certified(u64),
+    Expired,
+}
+
+/// Tells which ids the log answers now. It reads only memory, and finds nothing where it is not sure.
+pub(super) fn recogniser(shared: &Shared) -> impl Fn(&TxId) -> Option<Finding> {
+    let head = shared.waiters.matched();
+    // An id stays in memory until log time has passed its expiry.
+    let in_memory_from_ms = now_ms().max(head.log_time_ms);
+    move |id| {
+        let found = (id.expiry_ms() >= in_memory_from_ms).then(|| shared.log.index_of(id));
+        let index = found.and_then(|it| it.ok()?).filter(|&index| index < head.end_index);
+        let expired = (id.expiry_ms() < head.log_time_ms).then_some(Finding::Expired);
+        index.map(Finding::Certified).or(expired)
+    }
+}
+
 /// Takes those that the log answers out of the submissions that have just arrived, and returns
-/// their load. It reads only memory, and leaves to the checkers whatever it is not sure of.
+/// their load.
 pub(super) fn divert(
     shared: &Arc<Shared>,
     connection: &Connection,
     submissions: &mut Vec<(Submission, usize)>,
 ) -> Load {
-    let head = shared.waiters.matched();
-    // An id stays in memory until log time has passed its expiry.
-    let in_memory_from_ms = now_ms().max(head.log_time_ms);
-    let (mut indexes, mut load) = (Vec::new(), Load::default());
+    let (recognise, mut findings, mut load) = (recogniser(shared), Vec::new(), Load::default());
     let diverted = Vec::from_iter(submissions.extract_if(.., |(submission, _)| {
-        let id = submission.transaction.id();
-        let found = (id.expiry_ms() >= in_memory_from_ms).then(|| shared.log.index_of(id));
-        let index = found.and_then(|it| it.ok()?).filter(|&index| index < head.end_index);
-        let is_diverted = index.is_some() || id.expiry_ms() < head.log_time_ms;
-        indexes.extend(is_diverted.then_some(index));
-        is_diverted
+        recognise(submission.transaction.id()).map(|it| findings.push(it)).is_some()
     }));
     let (mut certified, mut expired) = (Vec::new(), Vec::new());
-    for ((submission, _), index) in diverted.into_iter().zip(indexes) {
+    for ((submission, _), finding) in diverted.into_iter().zip(findings) {
         load += Load::of(&submission.transaction);
-        match index {
-            Some(index) => certified.push((index, submission.ticket)),
-            None => expired.push(submission),
+        match finding {
+            Finding::Certified(index) => certified.push((index, submission.ticket)),
+            Finding::Expired => expired.push(submission),
         }
     }
     answer_resubmissions(shared, connection, certified);

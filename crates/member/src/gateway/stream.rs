@@ -6,13 +6,16 @@ use axum::http::{HeaderMap, header::AUTHORIZATION};
 use bytes::Bytes;
 use larkspur_api::{Code, Refusal, server::Connection, token, v1};
 use larkspur_proof::{CertificateKind, Committee, Transaction, codec::Codec};
-use larkspur_protocol::admission::{Excess, Flow};
+use larkspur_protocol::{
+    Load,
+    admission::{Excess, Flow},
+};
 
 use super::{
     answers::{self, AnswerQueue, Submission, Ticket},
     credentials::Credential,
     intake::Destination,
-    resubmissions,
+    resubmissions::{self, Finding},
     shared::Shared,
     waiters::now_ms,
 };
@@ -73,22 +76,19 @@ impl Stream {
         self.answers.connection()
     }
 
-    /// Queues what is admitted, and refuses the rest without having parsed or hashed it.
+    /// Queues what is admitted, and refuses the rest without checking its signatures.
     pub(super) fn submit(&mut self, transactions: &[Bytes], kind: CertificateKind) {
-        let (admitted, refusal) = self.admit(transactions, kind).unwrap_or_else(|it| (0, Some(it)));
-        let refused = self.received + admitted as u64..self.received + transactions.len() as u64;
-        self.received = refused.end;
-        if let Some(refusal) = refusal.filter(|_| !refused.is_empty()) {
-            self.answers.refuse(refused.collect(), refusal);
+        let numbers = self.received..self.received + transactions.len() as u64;
+        if let Err(refusal) = self.admit(transactions, kind)
+            && !numbers.is_empty()
+        {
+            self.answers.refuse(numbers.clone().collect(), refusal);
         }
+        self.received = numbers.end;
     }
 
-    /// How many of the first transactions have been admitted, and why the others have not.
-    fn admit(
-        &mut self,
-        transactions: &[Bytes],
-        kind: CertificateKind,
-    ) -> Result<(usize, Option<Refusal>), Refusal> {
+    /// Fails, having answered none, if the stream's token allows it nothing.
+    fn admit(&mut self, transactions: &[Bytes], kind: CertificateKind) -> Result<(), Refusal> {
         let Self { shared, answers, credential, received, excess_malformed, .. } = self;
         let (client, terms) = credential.terms(&shared.policy, now_ms())?;
         let connection = answers.connection();
@@ -123,11 +123,56 @@ impl Stream {
         }
         let too_late = shared.intake.enqueue(route, queued).into_iter();
         answers::refuse(too_late.map(|submission| submission.ticket), Code::ShuttingDown);
-        let code = excess.map(|excess| match excess {
-            Excess::Rate => Code::RateLimited,
-            Excess::Backlog => refusing.unwrap_or(Code::Overloaded),
-        });
-        Ok((count, code.map(Refusal::from)))
+        let surplus = (*received..).zip(transactions).skip(count);
+        match excess {
+            None => {}
+            Some(Excess::Rate) => {
+                answers.refuse(surplus.map(|it| it.0).collect(), Code::RateLimited.into());
+            }
+            Some(Excess::Backlog) => self.shed(surplus, flow, (arrived, kind), refusing),
+        }
+        Ok(())
+    }
+
+    /// Refuses numbered transactions that the lane has no room for. Those that the log answers need
+    /// no room there, so a repeat gets its position in an overload too.
+    fn shed<'a>(
+        &mut self,
+        surplus: impl Iterator<Item = (u64, &'a Bytes)>,
+        flow: Flow,
+        arrival: (Instant, CertificateKind),
+        refusing: Option<Code>,
+    ) {
+        let Self { shared, answers, .. } = self;
+        let (recognise, committee) = (resubmissions::recogniser(shared), shared.committee());
+        let (mut refused, mut unproved, mut repeats) = (Vec::new(), Vec::new(), Vec::new());
+        for (number, bytes) in surplus {
+            let load = Load { transactions: 1, bytes: bytes.len() };
+            match Transaction::from_bytes(bytes.clone()).ok().and_then(|it| recognise(it.id())) {
+                Some(_) if shared.intake.admit_to_disk(flow, load) => {
+                    let route = (Destination::Disk, flow);
+                    let ticket = Ticket::new(answers, route, number, load.bytes, arrival);
+                    match parse(bytes, &committee) {
+                        Ok(transaction) => {
+                            repeats
+                                .push((Submission { transaction, ticket, refusing }, load.bytes));
+                        }
+                        Err(refusal) => answers::refuse([ticket], refusal),
+                    }
+                }
+                Some(Finding::Certified(_)) => unproved.push(number),
+                _ => refused.push(number),
+            }
+        }
+        let code = refusing.unwrap_or(Code::Overloaded);
+        for (numbers, code) in [(refused, code), (unproved, Code::AlreadySequenced)] {
+            if !numbers.is_empty() {
+                answers.refuse(numbers, code.into());
+            }
+        }
+        self.has_unchecked |= !repeats.is_empty();
+        resubmissions::divert(shared, answers.connection(), &mut repeats);
+        answers::refuse(repeats.into_iter().map(|(submission, _)| submission.ticket), code);
     }
 
     /// Takes back what is still queued, for a client that has hung up. It will have sent that

@@ -321,8 +321,7 @@ async fn known_issue_a_member_says_expired_early_while_log_time_is_a_little_ahea
 }
 
 #[tokio::test]
-#[should_panic(expected = "a confirmed transaction is refused")]
-async fn known_issue_a_repeat_behind_a_full_backlog_is_refused_as_overloaded() {
+async fn a_repeat_behind_a_full_backlog_gets_its_position() {
     // A lane of this committee holds about 7,000.
     let mut rig = Rig::with(100, |_| ());
     let confirmed = rig.transactions(1);
