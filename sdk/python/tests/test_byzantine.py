@@ -772,10 +772,21 @@ async def test_a_round_that_the_members_keep_back_is_raised(connect, start):
 
 @pytest.mark.parametrize("name", ["the first", "the second", "another signer"])
 @pytest.mark.usefixtures("asks_the_ledger_often")
-async def test_a_round_that_agrees_or_is_forged_ends_no_feed(connect, name):
+async def test_a_round_that_agrees_or_is_forged_ends_no_feed(connect, name, caplog):
     client = await connect(*[mismatches()] * 4, ledger=has_closed(name), deadline_s=1)
-    with pytest.raises(Refusal, match="no member serves"):
-        _ = [batch async for batch in client.follow(NEWEST)]
+    await read_until_it_warns(client.follow(NEWEST), caplog)
+
+
+async def read_until_it_warns(feed, caplog):
+    async def read():
+        return [batch async for batch in feed]
+
+    reading = asyncio.create_task(read())
+    while "no source has the next batch" not in caplog.text:
+        await asyncio.wait([reading], timeout=0.01)
+        assert not reading.done(), reading.result()
+    reading.cancel()
+    await asyncio.wait([reading])
 
 
 @pytest.mark.usefixtures("asks_the_ledger_often")
@@ -834,11 +845,12 @@ async def test_a_feed_closes_the_connection_on_which_it_polled_the_ledger(connec
                 await closed.acquire()
 
 
-async def test_a_feed_gives_up_on_its_only_source_at_the_deadline(connect):
+async def test_a_feed_warns_of_its_only_source_at_the_deadline(connect, caplog):
     asked = []
 
     async def follow(request, context):
-        asked.append(request)
+        if "no source has the next batch" not in caplog.text:
+            asked.append(request)
         await asyncio.Future()
         yield
 
@@ -846,8 +858,7 @@ async def test_a_feed_gives_up_on_its_only_source_at_the_deadline(connect):
     url = (await connect(source, DOWN, DOWN, DOWN)).options.member_urls[0]
     options = Options(member_urls=dict.fromkeys(range(4), url), silence_s=0.3, deadline_s=0.2)
     async with Client(COMMITTEE, options) as client:
-        with pytest.raises(Refusal, match="no member serves"):
-            await anext(client.follow(1))
+        await read_until_it_warns(client.follow(1), caplog)
     assert len(asked) <= 1
 
 

@@ -135,7 +135,7 @@ export class Client {
     if (!this.#slots.tryAcquire()) await this.#slots.acquire(options.signal);
     try {
       const call = (url: string, onSilence: () => void) => this.#send(url, transaction, onSilence);
-      const answer = await this.#ask(call, [], options);
+      const answer = await this.#ask(call, [], options, true);
       if (answer.status !== "answered") return answer;
       return { status: "confirmed", preconfirmation: answer.value };
     } finally {
@@ -273,12 +273,14 @@ export class Client {
     call: (url: string, onSilence: () => void) => Call<Preconfirmation>,
     alsoFinal: readonly Code[],
     { timeoutMs = DEFAULT_TIMEOUT_MS, signal }: CallOptions,
+    isSubmission = false,
   ): Promise<Answer<Preconfirmation>> {
     this.#epochs.watchLedger();
     this.#epochs.throwIfStopped();
     return this.#members.ask({
       call,
       isFinal: (refusal) => isFinal(refusal) || alsoFinal.includes(refusal.code),
+      isSubmission,
       timeoutMs,
       signal,
     });

@@ -1,5 +1,6 @@
 // Asking a committee of which any f members may be crashed, slow or Byzantine.
 
+import { CopyBudget } from "./copies.js";
 import type { Committee } from "./proof/committee.js";
 import type { Committees } from "./proof/epochs.js";
 import { asRefusal, type Code, Refusal } from "./refusal.js";
@@ -41,11 +42,14 @@ export interface Request<T> {
   call(url: string, onSilence: () => void): Call<T>;
   /** Whether this refusal ends the matter, once an honest member is known to have given it. */
   isFinal(refusal: Refusal): boolean;
+  /** Whether it carries a transaction, so that its copies could fill the client's link. */
+  isSubmission?: boolean;
   timeoutMs: number;
   signal: AbortSignal | undefined;
 }
 
 export class Members {
+  readonly #copies = new CopyBudget();
   #committee: Committee | undefined;
   #all: readonly string[] = [];
   #urls: readonly string[] = [];
@@ -89,6 +93,16 @@ export class Members {
   demote(url: string): void {
     if (this.#urls.at(-1) === url || !this.all.includes(url)) return;
     this.#urls = [...this.#urls.filter((other) => other !== url), url];
+  }
+
+  /** Whether a transaction that these members have not answered may go to one more now. */
+  mayCopy(holders: ReadonlyMap<string, unknown>): boolean {
+    if (holders.size === 0) return true;
+    return this.#copies.take([...holders.keys()], this.weakQuorum - 1, performance.now());
+  }
+
+  onConfirmed(url: string): void {
+    this.#copies.onConfirmed(url, performance.now());
   }
 
   /** Asks one member, and another whenever one refuses or is slow. Earlier calls stay open. */
@@ -144,8 +158,9 @@ class HedgedRequest<T> {
     const nowMs = performance.now();
     const candidates = this.#urls.length - this.#asked + this.#backingOff.length + this.#open.size;
     if (nowMs >= this.#deadlineMs || candidates === 0) return this.#end(this.#giveUp());
-    const url = this.#nextUrl(nowMs);
-    const waitMs = url === undefined ? MIN_BACKOFF_MS : this.members.hedgeAfterMs;
+    const mayAsk = !this.request.isSubmission || this.members.mayCopy(this.#open);
+    const url = mayAsk ? this.#nextUrl(nowMs) : undefined;
+    const waitMs = mayAsk && url === undefined ? MIN_BACKOFF_MS : this.members.hedgeAfterMs;
     clearTimeout(this.#timer);
     this.#timer = setTimeout(() => this.step(), Math.min(waitMs, this.#deadlineMs - nowMs));
     if (url === undefined) return;
@@ -180,6 +195,7 @@ class HedgedRequest<T> {
   #onAnswer(url: string, value: T): void {
     for (const slower of this.#open.keys()) this.members.demote(slower);
     this.members.promote(url);
+    if (this.request.isSubmission) this.members.onConfirmed(url);
     this.#end({ status: "answered", value });
   }
 

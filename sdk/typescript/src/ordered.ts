@@ -29,6 +29,8 @@ const MIN_WINDOW = 64;
  */
 const MAX_PATIENCE = 4;
 const PATIENCE_LASTS_MS = 10_000;
+/** A stream that signs more often than this cannot wait for each confirmation in turn. */
+const BUSY_MS = 100;
 
 export interface StreamOptions {
   /** How long what it signs stays valid. By default a minute, or half the network's limit. */
@@ -75,6 +77,7 @@ export class OrderedStream {
   readonly #timeoutMs: number;
   #isBroken = false;
   #lastSigned: Transaction | undefined;
+  #lastSignedMs = 0;
   // A linked list. Those before `#unsent`, `#sentCount` of them, have gone to `#url`.
   #head: Item | undefined;
   #unsent: Item | undefined;
@@ -83,6 +86,10 @@ export class OrderedStream {
   #url: string | undefined;
   /** Whether `#url` has refused one, so that it would refuse all later ones too. */
   #hasGap = false;
+  /** Whether it left the last member for being silent or late, and not for a refusal. */
+  #isHedging = false;
+  /** Whether `#url` has confirmed nothing since then. It may be as silent as the last. */
+  #isProbing = false;
   #window = Infinity;
   readonly #askAgainMs = new Map<string, number>();
   /** How many members it has left since its last confirmation. */
@@ -110,15 +117,16 @@ export class OrderedStream {
   /**
    * Signs the next transaction, as committee-only. Submit all that you sign, in that order. It names
    * the one before, unless that would cost it more than half of its lifetime, or the payload has no
-   * room for the id.
+   * room for the id. With a lifetime under 2 s, a busy stream's transactions may expire up to a second
+   * later, so that they can be named.
    */
   sign(payload: Uint8Array | string): Transaction {
     const data = typeof payload === "string" ? utf8ToBytes(payload) : payload;
     const [{ committee }, previous] = [this.#carrier, this.#lastSigned];
-    const expiryMs = BigInt(Math.floor(Date.now() + this.#lifetimeMs));
+    const expiryMs = this.#nextExpiryMs(committee.parameters.maxLifetimeMs);
     const hasRoom = data.length + ID_BYTES <= committee.parameters.maxPayloadBytes;
     const lasts =
-      previous && expiryMs - (previous.expiryMs / 1000n) * 1000n <= this.#lifetimeMs / 2;
+      previous && (previous.expiryMs / 1000n) * 1000n >= this.#lastSignedMs + this.#lifetimeMs / 2;
     const after = hasRoom && lasts ? previous.id : undefined;
     this.#lastSigned = this.#sender.sign(committee, data, { committeeOnly: true, after, expiryMs });
     return this.#lastSigned;
@@ -136,6 +144,18 @@ export class OrderedStream {
     if (slot) void slot.then(() => slots.release());
     else slots.release();
     return outcome;
+  }
+
+  /** Rounded down to a whole second, it is the deadline of the transaction that names it. */
+  #nextExpiryMs(maxLifetimeMs: number): bigint {
+    const nowMs = Date.now();
+    let lifetimeMs = this.#lifetimeMs;
+    if (nowMs - this.#lastSignedMs < BUSY_MS && lifetimeMs < 2000) {
+      const neededMs = Math.ceil((nowMs + BUSY_MS + lifetimeMs / 2) / 1000) * 1000 - nowMs;
+      lifetimeMs = Math.max(lifetimeMs, Math.min(neededMs, maxLifetimeMs / 2));
+    }
+    this.#lastSignedMs = nowMs;
+    return BigInt(Math.floor(nowMs + lifetimeMs));
   }
 
   #enqueue(transaction: Transaction, resolve: (outcome: Outcome) => void): void {
@@ -171,21 +191,27 @@ export class OrderedStream {
     const verdict = this.#verdict(head, false);
     if (verdict) return this.#break(head, verdict);
     this.#timer ??= setTimeout(() => this.#onTick(), TICK_MS);
-    if (this.#url && this.#sentCount > 0 && !head.open.has(this.#url)) this.#leave(this.#url, 0);
+    if (this.#url && this.#sentCount > 0 && !head.open.has(this.#url))
+      this.#leave(this.#url, "refused");
     const url = this.#url ?? this.#choose();
     if (!url) return;
     // With nothing in flight there is no gap: the refusal was of a copy that was left behind.
     this.#hasGap &&= this.#sentCount > 0;
-    const window = Math.min(this.#window, this.#carrier.maxInFlight(url));
+    const window = Math.min(
+      this.#isProbing ? MIN_WINDOW : this.#window,
+      this.#carrier.maxInFlight(url),
+    );
     for (let item; (item = this.#unsent) && this.#sentCount < window; this.#sentCount += 1) {
       if (item !== head && (this.#hasGap || !(item.namesPrevious || item.hasEnded))) break;
+      if (this.#isHedging && !this.#carrier.members.mayCopy(item.open)) break;
       this.#unsent = item.next;
       if (!item.hasEnded) this.#ask(url, item, item === head);
     }
   }
 
-  #leave(url: string, restMs: number): void {
-    this.#rest(url, restMs);
+  #leave(url: string, why: "refused" | "suspect"): void {
+    this.#isHedging = this.#isProbing = why === "suspect";
+    this.#rest(url, why === "suspect" ? this.#carrier.members.hedgeAfterMs : 0);
     this.#carrier.members.demote(url);
     if (++this.#leaves >= this.#carrier.members.weakQuorum) this.#carrier.members.onTrouble();
     [this.#url, this.#unsent, this.#sentCount] = [undefined, this.#head, 0];
@@ -214,6 +240,8 @@ export class OrderedStream {
         if (!isAwaited()) return;
         this.#window += 1;
         this.#leaves = 0;
+        this.#isProbing &&= url !== this.#url;
+        this.#carrier.members.onConfirmed(url);
         this.#end(item, { status: "confirmed", preconfirmation });
         this.#advance();
       },
@@ -241,7 +269,7 @@ export class OrderedStream {
 
   #onSilence(url: string): void {
     if (url !== this.#url) return;
-    this.#leave(url, this.#carrier.members.hedgeAfterMs);
+    this.#leave(url, "suspect");
     this.#advance();
   }
 
@@ -252,9 +280,9 @@ export class OrderedStream {
       return this.#break(head, this.#verdict(head, true) ?? unknown(head));
     }
     if (nowMs - this.#lateMs > PATIENCE_LASTS_MS) this.#patience = 1;
-    if (this.#url && nowMs - head.sentMs >= this.#patience * hedgeAfterMs) {
+    if (this.#url && this.#sentCount > 0 && nowMs - head.sentMs >= this.#patience * hedgeAfterMs) {
       [this.#patience, this.#lateMs] = [Math.min(2 * this.#patience, MAX_PATIENCE), nowMs];
-      this.#leave(this.#url, hedgeAfterMs);
+      this.#leave(this.#url, "suspect");
     }
     this.#advance();
   }

@@ -127,7 +127,14 @@ test("a stream is not slowed by the refusal of a copy that it has left behind", 
     while (asked.length === 0) await setImmediate();
     return asked.splice(0);
   };
-  const members = { urls: ["a"], all: ["a"], weakQuorum: 2, hedgeAfterMs: 30_000, demote() {} };
+  const members = {
+    urls: ["a"],
+    all: ["a"],
+    weakQuorum: 2,
+    hedgeAfterMs: 30_000,
+    demote() {},
+    onConfirmed() {},
+  };
   const slots = { tryAcquire: () => true, release() {} };
   const carrier = { committee: committees.of_4, members, slots, call, maxInFlight: () => 1000 };
   const stream = new OrderedStream(carrier, sender, 30_000);
@@ -141,4 +148,32 @@ test("a stream is not slowed by the refusal of a copy that it has left behind", 
   assert.deepEqual([window.length, next.length], [150, 150]);
   for (const { confirm } of next) confirm(proof);
   await Promise.all(outcomes);
+});
+
+for (const how of ["a stream", "plain submissions"]) {
+  test(`${how} whose uplink pauses does not fill it with copies`, async (t) => {
+    const { client, calls } = await scripted(t, freezes, freezes, freezes, freezes);
+    const [stream, backlog] = [client.stream(sender, { timeoutMs: 4000 }), 1000];
+    const transactions = Array.from({ length: backlog }, () => stream.sign(""));
+    const submit = (each) =>
+      how === "a stream" ? stream.submit(each) : client.submit(each, { timeoutMs: 4000 });
+    await Promise.all(transactions.map(submit));
+    assert.ok(calls.length < 2.1 * backlog, `it sent ${calls.length}`);
+  });
+}
+
+test("a busy stream with a lifetime of a second holds nothing back", async (t) => {
+  const { client } = await scripted(t, freezes);
+  t.mock.timers.enable({ apis: ["Date"], now: 1_000_000 });
+  const stream = client.stream(sender, { lifetimeMs: 1000 });
+  let previous = stream.sign("");
+  for (let count = 0; count < 300; count++) {
+    t.mock.timers.tick(7);
+    const next = stream.sign("");
+    assert.equal(next.after, previous.id);
+    assert.ok(next.expiryMs < Date.now() + 1600);
+    previous = next;
+  }
+  t.mock.timers.tick(600);
+  assert.equal(stream.sign("").expiryMs, BigInt(Date.now() + 1000));
 });

@@ -24,6 +24,9 @@ const FRAMING_BYTES: usize = 4;
 const KIND_BYTES: usize = 2;
 /// The largest transaction that fits in a request.
 pub const MAX_TRANSACTION_BYTES: usize = MAX_SUBMIT_BYTES - KIND_BYTES - FRAMING_BYTES;
+/// A member answers only whole requests, so on a slow link a larger one would make it look silent.
+/// A transaction that is larger goes alone.
+const REQUEST_BYTES: usize = 64 << 10;
 /// Honest responses stay far below it. One made of empty items takes 40 times its size to decode.
 const MAX_RESPONSE_BYTES: usize = 4 << 20;
 const YIELD_AFTER_PATHS: usize = 32;
@@ -318,7 +321,7 @@ fn pack(transactions: &[Transaction], kind: CertificateKind) -> Vec<v1::SubmitRe
             Some(request) if needed <= room => request.transactions.push(bytes.clone()),
             _ => {
                 requests.push(v1::SubmitRequest::of(vec![bytes.clone()]).asking_for(kind));
-                room = MAX_SUBMIT_BYTES - KIND_BYTES;
+                room = REQUEST_BYTES;
             }
         }
         room = room.saturating_sub(needed);

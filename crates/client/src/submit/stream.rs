@@ -10,6 +10,9 @@ use super::{
 };
 use crate::Client;
 
+/// A stream that signs more often than this cannot wait for each confirmation in turn.
+const BUSY_MS: u64 = 100;
+
 impl Client {
     /// The two ends of a new stream. What it signs expires after `lifetime`.
     pub fn stream(&self, lifetime: Duration) -> (Stream, Answers) {
@@ -31,18 +34,19 @@ pub struct Stream {
     submitter: Submitter,
     route: Route,
     lifetime: Duration,
-    signed: Option<TxId>,
+    /// The last transaction that it signed, and when.
+    signed: Option<(TxId, u64)>,
     sent: u64,
 }
 
 impl Stream {
     /// Signs the next transaction, as committee-only. Send all that you sign, in the same order.
+    ///
+    /// With a lifetime under 2 s, a busy stream's transactions may expire up to a second later, so
+    /// that the next can name them.
     pub fn sign(&mut self, payload: &[u8], key: &SecretKey) -> Transaction {
         let draft = self.client.draft(payload, self.lifetime);
-        let via = Self::via(self.client.committee(), self.signed, &draft, self.lifetime);
-        let transaction = TransactionDraft { via, ..draft }.sign(key);
-        self.signed = Some(*transaction.id());
-        transaction
+        sign_next(self.client.committee(), &mut self.signed, draft, self.lifetime, key)
     }
 
     /// How [`Self::sign`] signs a draft that expires after `lifetime`, for a caller that signs
@@ -76,22 +80,47 @@ impl Stream {
     }
 }
 
+/// Signs a draft that expires after `lifetime`, to follow the last that was `signed`.
+fn sign_next(
+    committee: &Committee,
+    signed: &mut Option<(TxId, u64)>,
+    mut draft: TransactionDraft,
+    lifetime: Duration,
+    key: &SecretKey,
+) -> Transaction {
+    draft.via = Stream::via(committee, signed.map(|(id, _)| id), &draft, lifetime);
+    let lifetime_ms = lifetime.as_millis().try_into().unwrap_or(u64::MAX);
+    let now_ms = draft.expiry_ms - lifetime_ms;
+    if lifetime_ms < 2_000 && signed.is_some_and(|(_, at_ms)| now_ms < at_ms + BUSY_MS) {
+        // Rounded down to a whole second, the expiry is the deadline of the one that names it.
+        let needed_ms = (now_ms + BUSY_MS + lifetime_ms / 2).next_multiple_of(1_000);
+        let latest_ms = now_ms + u64::from(committee.parameters().max_lifetime_ms) / 2;
+        draft.expiry_ms = draft.expiry_ms.max(needed_ms.min(latest_ms));
+    }
+    let transaction = draft.sign(key);
+    *signed = Some((*transaction.id(), now_ms));
+    transaction
+}
+
 #[cfg(test)]
 mod tests {
     use larkspur_proof::fixtures::Fixture;
 
     use super::*;
 
-    /// Of the transactions that a stream signs in a second, one a millisecond, how many are held back.
+    /// Of the transactions that a stream signs in two seconds, one a millisecond, how many are held back.
     fn held_back(lifetime_ms: u64) -> usize {
         let (fixture, lifetime) = (Fixture::new(4), Duration::from_millis(lifetime_ms));
+        let mut signed = Some((*fixture.transaction(0, 10_000).id(), 9_999 - lifetime_ms));
         let is_held_back = |&expiry_ms: &u64| {
-            let previous = *fixture.transaction(0, expiry_ms - 1).id();
             let (network, via) = (fixture.committee.network(), Via::Committee);
             let draft = TransactionDraft { network, via, expiry_ms, salt: 0, payload: b"" };
-            Stream::via(&fixture.committee, Some(previous), &draft, lifetime) == Via::Committee
+            let next = sign_next(&fixture.committee, &mut signed, draft, lifetime, &fixture.sender);
+            let extension_ms = next.id().expiry_ms() - expiry_ms;
+            assert!(extension_ms < if lifetime_ms < 2_000 { 1_000 } else { 1 });
+            next.after().is_none()
         };
-        (10_000..11_000).filter(is_held_back).count()
+        (10_000..12_000).filter(is_held_back).count()
     }
 
     #[test]
@@ -100,8 +129,7 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "each waits for the confirmation of the one before")]
-    fn known_issue_a_busy_stream_with_a_lifetime_under_two_seconds_breaks() {
-        assert_eq!(held_back(1_500), 0, "each waits for the confirmation of the one before");
+    fn a_busy_stream_holds_nothing_back_with_a_shorter_lifetime() {
+        assert_eq!([500, 1_000, 1_500, 1_999].map(held_back), [0; 4]);
     }
 }

@@ -7,6 +7,8 @@ some bandwidth, and never a batch that is under way.
 """
 
 import asyncio
+import logging
+import math
 import random
 import time
 from collections import defaultdict
@@ -105,6 +107,7 @@ class Failover(Generic[Item]):
         # Why each URL has not given the next batch, in this pass over the members.
         self._failures: dict[str, Refusal] = {}
         self._polled_at = time.monotonic()
+        self._warn_at = math.inf
 
     def close(self) -> None:
         while self._sources:
@@ -117,12 +120,12 @@ class Failover(Generic[Item]):
 
     async def next(self, height: int | None) -> Item:
         """The verified batch at `height`, from whichever source has it first."""
-        deadline = time.monotonic() + self._options.deadline_s
+        self._warn_at = time.monotonic() + self._options.deadline_s
         while True:
             self._check_running()
             if self._sources and self._sources[0].member not in self._members.current():
                 self._drop(self._sources[0], Refusal("shutting_down", "the member has retired"))
-            await self._end_pass(deadline)
+            await self._end_pass()
             if not self._sources:
                 self._begin(self._members.in_order(), height)
             await self._wait(height)
@@ -192,7 +195,7 @@ class Failover(Generic[Item]):
         self._sources.remove(source)
         source.close()
 
-    async def _end_pass(self, deadline: float) -> None:
+    async def _end_pass(self) -> None:
         """Gives up or pauses, once every member has had its turn: f faulty ones end no feed."""
         if self._sources and not self._lag.is_silent:
             return
@@ -205,8 +208,9 @@ class Failover(Generic[Item]):
             lasting = [refusal for refusal in refusals if refusal.code == code]
             if len(lasting) >= min(members.verifier.committee.quorum, len(refusals)):
                 raise lasting[0]
-        if time.monotonic() > deadline:
-            raise Refusal("unreachable", f"no member serves the feed: {refusals[-1]}")
+        if time.monotonic() > self._warn_at:
+            self._warn_at = math.inf
+            logging.getLogger("larkspur").warning("no source has the next batch: %s", refusals[-1])
         if self._failures:
             self._failures.clear()
             members.catch_up.suspect_a_change()

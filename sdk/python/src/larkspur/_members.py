@@ -4,14 +4,16 @@ import asyncio
 import math
 import random
 import time
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
+from functools import partial
 from itertools import count
 
 from ._catch_up import CatchUp
 from ._chain import CertificateKind
 from ._committee import Committee
+from ._copies import CopyBudget
 from ._errors import Refusal
 from ._rpc import Server
 from ._stream import HEARTBEAT_S, Stream, Token
@@ -34,7 +36,7 @@ class Options:
     certificate: CertificateKind = CertificateKind.EARLY
     """The kind that submissions wait for. With `EARLY`, they take whichever comes first."""
     deadline_s: float = 30.0
-    """When a submission ends as `Unknown`, and an unserved feed or call to the ledger gives up."""
+    """When a submission ends as `Unknown`, a call to the ledger gives up, and a feed warns."""
     hedge_after_s: float = 0.5
     """How long to wait for a member before the same bytes go to one more.
 
@@ -89,6 +91,7 @@ class Members:
         self.options = options
         self.timers = Timers()
         self.catch_up = catch_up
+        self._copies = CopyBudget()
         self.servers: list[Server] = []
         self.streams: list[Stream] = []
         self._by_listed_url: dict[str, int] = {}
@@ -110,8 +113,9 @@ class Members:
         server = Server(url, "Member", options.root_certificates)
         self._by_listed_url.setdefault(listed_url, len(self.servers))
         self.servers.append(server)
-        stream = Stream(server, self.verifier, self.catch_up, options.token, options.certificate)
-        self.streams.append(stream)
+        token, kind = options.token, options.certificate
+        on_confirmed = partial(self._on_confirmed, len(self.streams))
+        self.streams.append(Stream(server, self.verifier, self.catch_up, token, kind, on_confirmed))
         self._round_trip_s.append(math.inf)
         self._backoff_until.append(0.0)
 
@@ -164,6 +168,15 @@ class Members:
         """Backs off from a member that failed or timed out, and checks the health of the others."""
         self.back_off(member, _BACKOFF_S)
         self._check_again.set()
+
+    def may_copy(self, holders: Collection[int]) -> bool:
+        """Whether a transaction that these members have not answered may go to one more now."""
+        return not holders or self._copies.take(
+            holders, self._committee.max_faulty, time.monotonic()
+        )
+
+    def _on_confirmed(self, member: int, transactions: int) -> None:
+        self._copies.on_confirmed(member, transactions, time.monotonic())
 
     async def close(self) -> None:
         self._health_checker.cancel()

@@ -30,6 +30,8 @@ _MIN_WINDOW = 64
 # a committee that is slow as a whole is not sent everything over and over.
 _MAX_PATIENCE = 4
 _PATIENCE_LASTS_S = 10.0
+# A stream that signs more often than this cannot wait for each confirmation in turn.
+_BUSY_MS = 100
 
 
 @dataclass(eq=False, slots=True)
@@ -69,6 +71,7 @@ class OrderedStream:
         self._loop = asyncio.get_running_loop()
         self._is_broken = False
         self._last_signed: Transaction | None = None
+        self._last_signed_ms = 0
         self._last_sent: bytes | None = None
         # The head and those that have followed it to `_member`, and then the rest.
         self._sent: deque[Item] = deque()
@@ -78,6 +81,10 @@ class OrderedStream:
         self._member: int | None = None
         # Whether `_member` has refused one, so that it would refuse all later ones too.
         self._has_gap = False
+        # Whether it left the last member for being silent or late, and not for a refusal.
+        self._is_hedging = False
+        # Whether `_member` has confirmed nothing since then. It may be as silent as the last.
+        self._is_probing = False
         self._window = members.options.max_in_flight
         self._ask_again_at: dict[int, float] = {}
         self._patience, self._late_at = 1, -math.inf
@@ -92,17 +99,27 @@ class OrderedStream:
         """Signs the next transaction, as committee-only. Send all that you sign, in that order.
 
         It names the one before, unless that would cost it more than half of its lifetime, or the
-        payload has no room for the id.
+        payload has no room for the id. With a lifetime under 2 s, a busy stream's transactions may
+        expire up to a second later, so that they can be named.
         """
         committee, previous, after = self._members.verifier.committee, self._last_signed, None
-        expiry_ms = time.time_ns() // 1_000_000 + self._lifetime_ms
+        expiry_ms = self._next_expiry_ms(committee.parameters.max_lifetime_ms)
         if previous and len(payload) + ID_BYTES <= committee.parameters.max_payload_bytes:
-            lost_ms = expiry_ms - previous.expiry_ms // 1000 * 1000
-            after = previous.id if lost_ms <= self._lifetime_ms / 2 else None
+            left_ms = previous.expiry_ms // 1000 * 1000 - self._last_signed_ms
+            after = previous.id if left_ms >= self._lifetime_ms / 2 else None
         self._last_signed = self._key.sign(
             committee, payload, committee_only=True, after=after, expiry_ms=expiry_ms
         )
         return self._last_signed
+
+    def _next_expiry_ms(self, max_lifetime_ms: int) -> int:
+        """Rounded down to a whole second, it is the deadline of the transaction that names it."""
+        now_ms, lifetime_ms = time.time_ns() // 1_000_000, self._lifetime_ms
+        is_busy, self._last_signed_ms = now_ms - self._last_signed_ms < _BUSY_MS, now_ms
+        if is_busy and lifetime_ms < 2000:
+            needed_ms = math.ceil((now_ms + _BUSY_MS + lifetime_ms // 2) / 1000) * 1000 - now_ms
+            lifetime_ms = max(lifetime_ms, min(needed_ms, max_lifetime_ms // 2))
+        return now_ms + lifetime_ms
 
     async def send(self, transaction: Transaction) -> asyncio.Future[Outcome]:
         """Returns a future as soon as there is room in flight. Cancelling that withdraws nothing.
@@ -147,21 +164,25 @@ class OrderedStream:
             self._break()
             return
         if self._member is not None and self._sent and self._member not in head.open:
-            self._leave()
+            self._leave(is_suspect=False)
         if self._member is None:
             self._choose()
         # With nothing in flight there is no gap: the refusal was of a copy that was left behind.
         self._has_gap &= bool(self._sent)
-        while self._member is not None and self._unsent and len(self._sent) < self._window:
+        window = min(self._window, _MIN_WINDOW) if self._is_probing else self._window
+        while self._member is not None and self._unsent and len(self._sent) < window:
             item = self._unsent[0]
             if self._sent and (self._has_gap or not (item.names_previous or item.has_ended)):
+                break
+            if self._is_hedging and not self._members.may_copy(item.open):
                 break
             self._sent.append(self._unsent.popleft())
             if not item.has_ended:
                 self._ask(self._member, item, is_head=item is head)
 
-    def _leave(self) -> None:
+    def _leave(self, is_suspect: bool) -> None:
         assert self._member is not None
+        self._is_hedging = self._is_probing = is_suspect
         self._rest(self._member, _TICK_S)
         self._unsent.extendleft(reversed(self._sent))
         self._sent.clear()
@@ -200,6 +221,7 @@ class OrderedStream:
         del item.open[attempt.member]
         if isinstance(answer, Preconfirmation):
             self._window += 1
+            self._is_probing &= attempt.member != self._member
             self._end(item, Confirmed(item.transaction, answer))
         else:
             self._on_refusal(item, attempt, answer, was_head)
@@ -229,7 +251,7 @@ class OrderedStream:
         assert self._member is not None
         self._members.failed(self._member)
         self._rest(self._member, self._members.options.hedge_after_s)
-        self._leave()
+        self._leave(is_suspect=True)
 
     def _on_tick(self) -> None:
         now, self._timer = self._loop.time(), None

@@ -31,8 +31,8 @@ from .v1.member_pb2 import (
 Token = str | Callable[[str], str | Awaitable[str]]
 """A bearer token, or a function from a member's URL to the current token."""
 
-# Half of what a member allows, which leaves room for the last transaction and the framing.
-_REQUEST_BYTES = 512 << 10
+# A member answers only whole requests, so on a slow link a larger one would make it look silent.
+_REQUEST_BYTES = 64 << 10
 # Honest responses stay below it. One made of empty items takes many times its size to decode.
 _MAX_RESPONSE_BYTES = 4 << 20
 # A member sends a heartbeat this long after the response before it, and never sooner.
@@ -67,7 +67,9 @@ class Stream:
         catch_up: CatchUp,
         token: Token | None,
         kind: CertificateKind,
+        on_confirmed: Callable[[int], None],
     ) -> None:
+        self._on_confirmed = on_confirmed
         self._wants_final = CertificateKind(kind) == CertificateKind.FINAL
         self._server = server
         self._token = token
@@ -217,6 +219,7 @@ class Stream:
         if self._wants_final:
             certified.as_final()
         certified.check_clock()
+        count = 0
         for entry in group.entries:
             if attempt := self._sent.get(entry.number):
                 path = decode_path(entry.path)
@@ -228,6 +231,9 @@ class Stream:
                 # The id leaves the signature out, so what was sequenced may be a better copy.
                 transaction = attempt.transaction if attempt.transaction.well_signed else None
                 attempt.answer(attempt, Preconfirmation(certified, slot, transaction))
+                count += 1
+        if count:
+            self._on_confirmed(count)
 
     def _refused(self, refused: Refused) -> None:
         why = refused.refusal

@@ -141,13 +141,15 @@ class Submission:
             self._timer = self._members.timers.call_at(now + min(wait_s, left_s), self._on_timer)
 
     def _ask_one_more(self, now: float) -> bool:
+        """False if no member is ready to be asked."""
         candidates = self._members.in_order()
         if self._ask_again_at:
             # Those not yet asked come first, or a quick Byzantine member could shut out the honest.
             candidates.sort(key=lambda member: self._ask_again_at.get(member, 0))
         for member in candidates:
             if member not in self._open and self._ask_again_at.get(member, 0) <= now:
-                self._ask(member)
+                if self._members.may_copy(self._open):
+                    self._ask(member)
                 return True
         return False
 

@@ -20,8 +20,8 @@ import { type GrpcCall, GrpcConnection } from "./grpc.js";
 import { SilenceDetector, TICK_MS } from "./silence.js";
 import { type Confirmed, decodeResponse, encodeRequest } from "./wire.js";
 
-/** Half of what a member allows, which leaves room for the last transaction and the framing. */
-const REQUEST_BYTES = 512 << 10;
+/** A member answers only whole requests, so on a slow link a larger one would make it look silent. */
+const REQUEST_BYTES = 64 << 10;
 /** Confirmations are verified in slices, so that handing one over takes only milliseconds. */
 const ENTRIES_PER_CHECK = 256;
 /** With this many slices being verified, the stream is not read. */

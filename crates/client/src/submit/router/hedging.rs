@@ -122,6 +122,8 @@ impl<T> Router<T> {
             let health = self.hedging.judge(link, backlog, now);
             link.set_health(health, now);
         }
+        let suspects = self.links[..self.size].iter().filter(|link| link.health != Health::Good);
+        self.copies.suspect(suspects.map(|link| link.member).collect(), self.max_faulty, now);
 
         // Whoever gets the copies must have just been heard, as it may have failed with the others.
         let has_refuge = self.routed().iter().any(|link| link.is_responsive(now));
@@ -221,21 +223,21 @@ impl<T> Router<T> {
     }
 }
 
-struct TokenBucket {
+pub(super) struct TokenBucket {
     tokens: f64,
     capacity: f64,
 }
 
 impl TokenBucket {
-    fn full(capacity: f64) -> Self {
+    pub(super) fn full(capacity: f64) -> Self {
         Self { tokens: capacity, capacity }
     }
 
-    fn add(&mut self, tokens: f64) {
+    pub(super) fn add(&mut self, tokens: f64) {
         self.tokens = self.capacity.min(self.tokens + tokens);
     }
 
-    fn take(&mut self) -> bool {
+    pub(super) fn take(&mut self) -> bool {
         let has_one = self.tokens >= 1.0;
         self.tokens -= f64::from(u8::from(has_one));
         has_one

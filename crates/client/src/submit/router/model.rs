@@ -8,7 +8,7 @@ use std::{
 
 use larkspur_api::{Code, HEARTBEAT_INTERVAL};
 use larkspur_proof::{
-    CertifiedHeader, Height, Preconfirmation, Signature, TransactionDraft, TxId, Via,
+    CertifiedHeader, Height, Preconfirmation, Signature, Transaction, TransactionDraft, TxId, Via,
     fixtures::Fixture,
 };
 
@@ -51,6 +51,37 @@ struct Taken {
     after: Option<TxId>,
 }
 
+/// A link that carries one transaction a millisecond, for each connection in turn. A member gets only
+/// whole requests.
+#[derive(Default)]
+pub struct Uplink {
+    pub is_paused: bool,
+    /// By member: each request with its session.
+    requests: [VecDeque<(u64, Vec<Transaction>)>; MEMBERS],
+    /// How much of each member's first request has been carried.
+    carried: [usize; MEMBERS],
+    turn: usize,
+}
+
+impl Uplink {
+    fn tick(&mut self) {
+        let mut in_turn = (1..=MEMBERS).map(|step| (self.turn + step) % MEMBERS);
+        if let Some(member) = in_turn.find(|&it| !self.is_paused && !self.requests[it].is_empty()) {
+            self.carried[member] += 1;
+            self.turn = member;
+        }
+    }
+
+    /// Takes what the client sends now, and returns what has arrived for the present session.
+    fn carry(&mut self, member: usize, session: u64, sent: &[Transaction]) -> Vec<Transaction> {
+        let (requests, carried) = (&mut self.requests[member], &mut self.carried[member]);
+        requests.extend(sent.chunks(256).map(|request| (session, request.to_vec())));
+        let whole = requests.pop_front_if(|(_, request)| request.len() == *carried);
+        let whole = whole.inspect(|_| *carried = 0).filter(|(of, _)| *of == session);
+        whole.map(|(_, request)| request).unwrap_or_default()
+    }
+}
+
 pub struct Model {
     pub conduct: [Conduct; MEMBERS],
     /// The most transactions in one batch. Lanes share it equally. 0 stalls the committee.
@@ -65,6 +96,8 @@ pub struct Model {
     pub slower: (Vec<usize>, u64),
     /// These members do nothing for now, and lose nothing.
     pub paused: Vec<usize>,
+    /// The client's own link, if that is narrow.
+    pub uplink: Option<Uplink>,
     /// How many transactions each member has been sent.
     pub sent: [usize; MEMBERS],
     /// When each submission was made, how long it took, and its code unless it was confirmed.
@@ -107,6 +140,7 @@ impl Model {
             consensus_ms: 140,
             slower: (Vec::new(), 1),
             paused: Vec::new(),
+            uplink: None,
             sent: [0; MEMBERS],
             ended: Vec::new(),
             submitted: 0,
@@ -146,6 +180,7 @@ impl Model {
         for _ in 0..ms {
             self.now_ms += 1;
             self.client_turn(per_ms);
+            self.uplink.iter_mut().for_each(Uplink::tick);
             (0..MEMBERS).for_each(|member| self.member_turn(member));
             if self.now_ms.is_multiple_of(BATCH_EVERY_MS) {
                 self.certify();
@@ -225,7 +260,11 @@ impl Model {
             return;
         }
         let (at_ms, mut refused) = (self.now_ms, Vec::new());
-        for transaction in std::mem::take(&mut link.outbox) {
+        let mut arrived = std::mem::take(&mut link.outbox);
+        if let Some(uplink) = &mut self.uplink {
+            arrived = uplink.carry(member, session, &arrived);
+        }
+        for transaction in arrived {
             let (id, after) = (*transaction.id(), transaction.after());
             let taken = Taken { at_ms, session, number: self.sessions[member].1, id, after };
             self.sessions[member].1 += 1;

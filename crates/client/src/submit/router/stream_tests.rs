@@ -3,7 +3,7 @@
 use larkspur_api::Code;
 use larkspur_proof::TxId;
 
-use super::model::{Conduct, MEMBERS, Model};
+use super::model::{Conduct, MEMBERS, Model, Uplink};
 use crate::Route;
 
 /// 10,000 a second, and so 1,500 in flight.
@@ -113,4 +113,40 @@ fn a_stream_that_names_a_transaction_which_nobody_took_ends_on_the_word_of_f_plu
     let (_, wait_ms, code) = model.ended[0];
     assert!(code == Some(Code::OutOfOrder) && wait_ms < 3_000, "{code:?} after {wait_ms} ms");
     assert!(model.log.is_empty() && model.sent.iter().filter(|&&sent| sent > 0).count() > 10);
+}
+
+#[test]
+fn a_stream_on_a_half_full_uplink_recovers_from_a_pause_of_that() {
+    for pause_ms in [1_000, 2_000, 8_000] {
+        let mut model = streaming();
+        let run = |model: &mut Model, ms, is_paused| {
+            model.uplink.get_or_insert_with(Uplink::default).is_paused = is_paused;
+            (0..ms).for_each(|ms: usize| model.run(1, ms % 2));
+        };
+        run(&mut model, 3_000, false);
+        run(&mut model, pause_ms, true);
+        run(&mut model, 20_000, false);
+        let recovered_ms = model.now_ms;
+        run(&mut model, 5_000, false);
+        assert_whole(&mut model);
+        let (p99, copies) = (model.wait_ms(recovered_ms, 0.99), model.copies());
+        assert!(p99 < 300 && copies < 1.2, "after {pause_ms} ms: p99 {p99} ms, {copies} copies");
+    }
+}
+
+#[test]
+fn a_stream_leaves_a_member_that_fails_just_after_a_pause_of_all() {
+    for conduct in [Conduct::Frozen, Conduct::Mute, Conduct::Ignoring, Conduct::Dripping] {
+        let mut model = streaming();
+        model.run(1_000, PER_MS);
+        model.paused = (0..MEMBERS).collect();
+        model.run(1_000, PER_MS);
+        model.paused.clear();
+        model.run(1_000, PER_MS);
+        let member = carrier(&mut model);
+        model.set([member], conduct);
+        model.run(8_000, PER_MS);
+        assert_whole(&mut model);
+        assert!(model.wait_ms(0, 1.0) < 5_000, "{conduct:?}: {}", model.wait_ms(0, 1.0));
+    }
 }

@@ -53,6 +53,8 @@ struct Stream {
     /// Up to f members that it left because they were silent or late. Their bans soon end, as they
     /// need only confirm a copy, and a stream would wait for each of them again, one at a time.
     shunned: MemberSet,
+    /// Whether it left its last member for being silent or late, and not for a refusal.
+    is_hedging: bool,
     newest: TxId,
 }
 
@@ -69,6 +71,7 @@ impl<T> Router<T> {
             link: None,
             window: usize::MAX,
             shunned: MemberSet::default(),
+            is_hedging: false,
             newest: id,
         };
         let stream = self.streams.open.entry(number).or_insert(new);
@@ -91,6 +94,7 @@ impl<T> Router<T> {
         if let Some(stream) = self.streams.open.get_mut(&number)
             && stream.link.take().is_some()
         {
+            stream.is_hedging = false;
             stream.window = MIN_WINDOW.max(stream.window.min(stream.sent.len()) / 2);
         }
     }
@@ -160,6 +164,7 @@ impl<T> Router<T> {
                 stream.shunned = MemberSet::default();
             }
             stream.shunned.insert(self.links[link].member);
+            stream.is_hedging = true;
         }
         pending.in_turn_since.is_none()
     }
@@ -188,12 +193,22 @@ impl<T> Router<T> {
         while let Some(stream) = self.streams.open.get_mut(&number)
             && stream.sent.len() < stream.window
             && let Some(link) = stream.link.filter(|&link| self.links[link].is_available(now))
-            && let Some(ticket) = (stream.unsent)
-                .pop_front_if(|it| self.pending.get(it).is_none_or(|it| it.names_previous))
+            && let Some(&ticket) = stream.unsent.front()
+            && self.pending.get(&ticket).is_none_or(|it| it.names_previous)
+            && !self.lacks_budget(ticket, now)
         {
-            stream.sent.push_back(ticket);
+            let stream = self.streams.open.get_mut(&number).expect("it was just found");
+            stream.sent.extend(stream.unsent.pop_front());
             self.send(link, ticket, Role::Primary, now);
         }
+    }
+
+    /// Whether this is a stream's transaction, of which no further copy may be sent now. If one may,
+    /// it is counted.
+    pub(super) fn lacks_budget(&mut self, ticket: Ticket, now: Instant) -> bool {
+        let Some(pending) = self.pending.get(&ticket) else { return false };
+        let stream = pending.stream().and_then(|number| self.streams.open.get(&number));
+        stream.is_some_and(|it| it.is_hedging) && !self.copies.take(pending.holders, now)
     }
 
     /// The transaction to test a member with, in place of this one. A stream's later ones would
