@@ -24,6 +24,10 @@ use crate::{
 
 /// A failure that ends sooner, such as a node's restart or a lost race, is not worth a warning.
 const NOTABLE_FAILURE: Duration = Duration::from_secs(5);
+/// How much sooner after its time one block may appear than the one before. A slot has 12 s.
+const JITTER: Duration = Duration::from_secs(3);
+/// A block whose time is further ahead shows that this machine's clock is slow.
+const MAX_AHEAD: Duration = Duration::from_secs(12);
 
 pub async fn run(
     node: Ethereum,
@@ -31,7 +35,7 @@ pub async fn run(
     kept: watch::Sender<Option<FinalRound>>,
 ) -> Infallible {
     let (mut comparing, mut reading) = (Trouble::default(), Trouble::default());
-    let mut start = Start { at: Instant::now(), first_block: None };
+    let mut start = Start { at: Instant::now(), newest: None };
     loop {
         let (before, compared) = (*monitor.finding.borrow(), compare(&node, &monitor.log));
         let compared = compared.await;
@@ -43,6 +47,9 @@ pub async fn run(
         if let Some(newest) = comparing.note("follow the contract", compared) {
             let newest = newest.map(RoundHeader::unsigned);
             kept.send_if_modified(|kept| std::mem::replace(kept, newest.clone()) != newest);
+        }
+        // A node that has no finalized state may still show the last post.
+        if !now.is_mismatched {
             let known = monitor.posted.borrow().header.clone();
             if let Some(posted) =
                 reading.note("read the last post", last_posted(&node, known, &mut start).await)
@@ -89,7 +96,11 @@ async fn last_posted(
     start: &mut Start,
 ) -> Result<LastPosted, Error> {
     let latest = node.latest().await?;
-    let is_current = start.is_before(latest, SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
+    let is_current = start.is_before(
+        latest,
+        Instant::now(),
+        SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default(),
+    );
     let tip = node.call(latest, Settlement::postedCall).await?;
     if tip.height == 0 || known.as_ref().is_some_and(|it| it.header.digest().0 == tip.digest.0) {
         return Ok(LastPosted { header: known, is_current });
@@ -105,17 +116,25 @@ async fn last_posted(
 /// post, and is not itself on an old disk.
 struct Start {
     at: Instant,
-    /// The number of the first block that the node showed.
-    first_block: Option<u64>,
+    /// The newest block that the node has shown, and when it appeared unless it was the first.
+    newest: Option<(Block, Option<Instant>)>,
 }
 
 impl Start {
-    /// The block's time alone would let a slow clock take a node that stands still for a current one.
-    fn is_before(&mut self, block: Block, wall_time: Duration) -> bool {
+    /// By a slow clock, an old block can seem to be made after the start. So the node must also get
+    /// its blocks at the pace of the chain, which one that stands still or is syncing does not.
+    fn is_before(&mut self, block: Block, now: Instant, wall_time: Duration) -> bool {
+        let (last, appeared) = *self.newest.get_or_insert((block, None));
+        if block.number <= last.number {
+            return false;
+        }
+        self.newest = Some((block, Some(now)));
+        let [last_made, made] = [last, block].map(|it| Duration::from_secs(it.unix_seconds));
         // Counted back, so that it follows a clock that is corrected meanwhile.
-        let started = wall_time.saturating_sub(self.at.elapsed());
-        block.number > *self.first_block.get_or_insert(block.number)
-            && block.unix_seconds > started.as_secs()
+        let started = wall_time.saturating_sub(now - self.at);
+        appeared.is_some_and(|at| made.saturating_sub(last_made) <= now - at + JITTER)
+            && started < made
+            && made <= wall_time + MAX_AHEAD
     }
 }
 
@@ -151,27 +170,36 @@ impl Trouble {
 mod tests {
     use super::*;
 
-    /// A member whose clock is a day slow sees these blocks, which are all an hour old.
-    fn is_informed_by(numbers: [u64; 2]) -> bool {
-        let (mut start, slow_clock) =
-            (Start { at: Instant::now(), first_block: None }, Duration::from_hours(24));
-        let block = |number| Block {
-            hash: Default::default(),
-            number,
-            unix_seconds: 47 * 3_600 + number,
-            base_fee_wei: 0,
-        };
-        numbers.into_iter().any(|number| start.is_before(block(number), slow_clock))
+    /// Block `n` is made at `12 * n` seconds. A member starts when its clock shows `clock_seconds`, and
+    /// sees one of these blocks every `gap_seconds`.
+    fn is_informed_by(numbers: &[u64], clock_seconds: u64, gap_seconds: u64) -> bool {
+        let (at, hash) = (Instant::now(), Default::default());
+        let mut start = Start { at, newest: None };
+        (0..).zip(numbers).any(|(nth, &number)| {
+            let block = Block { hash, number, unix_seconds: 12 * number, base_fee_wei: 0 };
+            let passed = Duration::from_secs(nth * gap_seconds);
+            start.is_before(block, at + passed, Duration::from_secs(clock_seconds) + passed)
+        })
+    }
+
+    #[test]
+    fn a_node_is_current_once_it_has_shown_two_new_blocks_on_time() {
+        assert!(is_informed_by(&[100, 101, 102], 1_202, 12));
+        assert!(!is_informed_by(&[100, 101, 102], 1_302, 12));
     }
 
     #[test]
     fn a_slow_clock_does_not_make_a_node_that_stands_still_current() {
-        assert!(!is_informed_by([7, 7]));
+        assert!((0..1_300).all(|clock_seconds| !is_informed_by(&[100; 9], clock_seconds, 12)));
     }
 
     #[test]
-    #[should_panic(expected = "an old block has informed it")]
-    fn known_issue_a_slow_clock_makes_a_node_that_is_syncing_current() {
-        assert!(!is_informed_by([7, 8]), "an old block has informed it");
+    fn a_slow_clock_does_not_make_a_node_that_is_syncing_current() {
+        for (step, gap_seconds) in [(1, 1), (1, 8), (10, 1)] {
+            let numbers = Vec::from_iter((100..200).step_by(step));
+            let is_informed = |clock_seconds| is_informed_by(&numbers, clock_seconds, gap_seconds);
+            assert!(!(0..2_400).any(is_informed), "an old block has informed it");
+        }
+        assert!(!is_informed_by(&[100, 101, 102], 0, 12), "an old block has informed it");
     }
 }
