@@ -5,9 +5,14 @@ use std::{net::Ipv4Addr, time::Duration};
 use futures::future::join_all;
 use larkspur_api::{
     Channel, Code, Refusal,
-    v1::{PlanRequest, operator_client::OperatorClient, plans_client::PlansClient},
+    v1::{
+        LedgerStatusRequest, PlanRequest, ledger_client::LedgerClient,
+        operator_client::OperatorClient, plans_client::PlansClient,
+    },
 };
-use larkspur_proof::{Committees, MemberEntry, Plan, PlanError, codec::Codec};
+use larkspur_proof::{
+    Committee, Committees, FinalRound, MemberEntry, Plan, PlanError, codec::Codec,
+};
 use tokio::time::timeout;
 
 pub use crate::readiness::unready_members;
@@ -27,12 +32,38 @@ pub enum SignError {
     /// The member is not running, or is not ready for the plan.
     #[error("your member did not accept the plan")]
     Member(#[from] Refusal),
+    /// The plan moves the ledger's address to one at which it is not.
+    #[error(transparent)]
+    LedgerUrl(#[from] LedgerUrlError),
     /// There is nothing to sign.
     #[error("your keys belong to no member of the current committee, or of the next")]
     NoSeat,
     /// The operator would sign its own seat away, and probably does not mean to.
     #[error("the next committee has a member called {0}, as yours is, but not with your keys")]
     OtherKeys(String),
+}
+
+/// This network's ledger does not answer at the URL in a plan.
+#[derive(Debug, thiserror::Error)]
+#[error("this network's ledger does not answer at {0}, where the plan moves it")]
+pub struct LedgerUrlError(String, #[source] Refusal);
+
+/// Calls the ledger at the URL of `next`, if that is new. Members go by it from their next starts.
+pub async fn check_ledger_url(current: &Committee, next: &Committee) -> Result<(), LedgerUrlError> {
+    let ledger = &next.file().ledger;
+    if ledger.url == current.file().ledger.url {
+        return Ok(());
+    }
+    let call = async {
+        let mut server = LedgerClient::new(dial(ledger.url.clone()).await?);
+        let round = answer(server.status(LedgerStatusRequest {})).await?.final_round;
+        // A contract's rounds are not signed.
+        if !round.is_empty() && ledger.contract().is_none() {
+            FinalRound::from_bytes(round)?.verify(next)?;
+        }
+        Ok(())
+    };
+    call.await.map_err(|refusal| LedgerUrlError(ledger.url.clone(), refusal))
 }
 
 /// Brings `known` as far as the operator's own running member has got.
@@ -57,6 +88,10 @@ pub async fn sign(
 ) -> Result<Plan, SignError> {
     let (current, next) = (known.newest(), plan.next(known.newest())?);
     let (old_seat, new_seat) = (keys.seat_in(current), keys.seat_in(&next));
+    // A member with a URL of its own may have no route to the public one.
+    if config.ledger_url.is_none() {
+        check_ledger_url(current, &next).await?;
+    }
     if let Some(seat) = &old_seat {
         let name = &current.file().members[seat.me.index()].name;
         let is_named = next.file().members.iter().any(|member| member.name == *name);

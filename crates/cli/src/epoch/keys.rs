@@ -55,6 +55,10 @@ pub async fn make(args: NewArgs, output: Output) -> Result {
     let path = KeyRing::next_file(&config);
     let is_made = !args.print_secret && path.exists();
     let keys = if is_made { Keys::load(&path)? } else { ring.current().successor() };
+    if known.all().iter().any(|committee| keys.member_in(committee).is_some()) {
+        return Err(anyhow!("the keys in {} have had a seat already", path.display()))
+            .advise("if that file came back with a backup, delete it and run this again");
+    }
     if !is_made && !args.print_secret {
         keys.save(&path).advise("for a credential or a secrets manager, pass --print-secret")?;
     }
