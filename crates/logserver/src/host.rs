@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use futures::future::BoxFuture;
 use larkspur_api::{Code, Refusal, server::Feeds};
 use larkspur_proof::{Committees, FinalRound};
 
@@ -23,6 +24,11 @@ pub trait Host: Send + Sync + 'static {
 
     /// Why its log may be shorter than the committee's, so that absence from it proves nothing.
     fn behind(&self) -> Option<Code>;
+
+    /// Waits until its log is shown to have all that is certified by now, if it can have that shown.
+    fn confirm_fresh(&self) -> BoxFuture<'_, Result<(), Code>> {
+        Box::pin(async { Ok(()) })
+    }
 
     /// Why it opens no feed now.
     fn refuses_feeds(&self) -> Option<Code>;

@@ -151,9 +151,10 @@ impl Feeds {
     }
 }
 
+/// A header from the future shows only that the clock is slow, and may be of any age.
 fn age(header: &Header) -> Duration {
     let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-    now.saturating_sub(Duration::from_millis(header.log_time_ms))
+    now.abs_diff(Duration::from_millis(header.log_time_ms))
 }
 
 /// For a replica, whose peers need not hold the batches of earlier epochs (N6).
@@ -248,6 +249,17 @@ mod tests {
         fn read(&self, from: Height, _: u32) -> BoxStream<'static, Result<Batch, Refusal>> {
             stream::iter(self.0.clone()).skip(from.0 as usize - 1).map(Ok).boxed()
         }
+    }
+
+    #[test]
+    fn a_slow_clock_does_not_make_every_batch_recent() {
+        let (fixture, quiet) = (Fixture::new(4), Duration::from_secs(600));
+        let known = Arc::new(fixture.committee.clone().into());
+        let (feeds, mut log) = (Feeds::new(known, Arc::new(Ledger(vec![])), quiet), fixture.log());
+        let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+        let times_ms = [now_ms - 3_600_000, now_ms, now_ms + 3_600_000];
+        let are_recent = times_ms.map(|ms| feeds.is_recent(log.append(ms, vec![]).header()));
+        assert_eq!(are_recent, [false, true, false]);
     }
 
     #[tokio::test]

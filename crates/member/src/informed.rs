@@ -11,11 +11,11 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{Status, input::Input};
 
-/// A running peer informs a member sooner than this, so a shorter wait is not reported.
+/// Running peers inform a member sooner than this, so a shorter wait is not reported.
 const NOTABLE_WAIT: Duration = Duration::from_secs(1);
 const WARNING_INTERVAL: Duration = Duration::from_secs(30);
 
-/// Is set once the member has heard from the ledger, or from a member that has, and lasts as long as
+/// Is set once the member has heard from the ledger, or from a quorum that has, and lasts as long as
 /// its process. Until then it joins no committee. Clones share their state.
 #[derive(Clone, Debug, Default)]
 pub struct Informed(CancellationToken);
@@ -36,9 +36,9 @@ impl Informed {
         let mut wait = NOTABLE_WAIT;
         while timeout(wait, self.0.cancelled()).await.is_err() {
             tracing::warn!(
-                "waiting for the ledger: no member within reach has heard from an up-to-date ledger \
-                 since its start, so their disks may all be old. Start the ledger, or let it catch \
-                 up. If no disk was restored from a copy, SIGUSR1 makes this member go on without it"
+                "waiting for the ledger: too few members within reach have heard from an up-to-date \
+                 ledger since their starts, so a quorum's disks may be old. Start the ledger, or let it \
+                 catch up. If no disk was restored from a copy, send SIGUSR1 to each member that waits"
             );
             status.send_modify(|status| status.waits_for_ledger = true);
             wait = WARNING_INTERVAL;

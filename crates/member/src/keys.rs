@@ -3,14 +3,18 @@
 use std::{
     io,
     path::{Path, PathBuf},
-    process::{Command, Stdio},
+    process::Command,
+    time::Instant,
 };
 
 use larkspur_proof::{CertifyingSecret, Committee, MemberEntry, MemberId, PublicKey, SecretKey};
 use larkspur_store::key_file::{self, KeysError};
 use serde::{Deserialize, Serialize};
 
-use crate::Config;
+use crate::{
+    Config,
+    command::{TIME_LIMIT, output_unless},
+};
 
 /// A member's secrets. It has no `Debug`, so that it cannot end up in a log.
 #[derive(Clone, Serialize, Deserialize)]
@@ -39,10 +43,25 @@ pub struct KeyRing(Vec<Keys>);
 impl KeyRing {
     /// Reads the keys from the files or the commands that `config` names.
     pub fn load(config: &Config) -> Result<Self, KeysError> {
-        let current =
-            Keys::printed_by(&config.key_command).unwrap_or_else(|| Keys::load(&config.key));
+        Self::load_unless(config, &|| false)
+    }
+
+    /// The same in a running member, which logs a failure and goes on with the keys that it has.
+    pub(crate) fn load_again(config: &Config) -> Option<Self> {
+        let began = Instant::now();
+        let read = Self::load_unless(config, &|| began.elapsed() > TIME_LIMIT);
+        read.inspect_err(|error| tracing::error!(%error, "cannot read the keys again")).ok()
+    }
+
+    /// The same, but it ends a command once `gives_up`.
+    pub(crate) fn load_unless(
+        config: &Config,
+        gives_up: &dyn Fn() -> bool,
+    ) -> Result<Self, KeysError> {
+        let current = Keys::printed_by(&config.key_command, gives_up)
+            .unwrap_or_else(|| Keys::load(&config.key));
         let path = Self::next_file(config);
-        let next = Keys::printed_by(&config.next_key_command);
+        let next = Keys::printed_by(&config.next_key_command, gives_up);
         let next = next.or_else(|| path.exists().then(|| Keys::load(&path)));
         [current].into_iter().chain(next).collect::<Result<_, _>>().map(Self)
     }
@@ -117,12 +136,13 @@ impl Keys {
     }
 
     /// Runs a command, if there is one. What it writes to stderr goes to this process's.
-    fn printed_by(command: &[String]) -> Option<Result<Self, KeysError>> {
+    fn printed_by(
+        command: &[String],
+        gives_up: &dyn Fn() -> bool,
+    ) -> Option<Result<Self, KeysError>> {
         let (program, arguments) = command.split_first()?;
         let run = || {
-            let mut command = Command::new(program);
-            let output =
-                command.args(arguments).stdin(Stdio::null()).stderr(Stdio::inherit()).output()?;
+            let output = output_unless(Command::new(program).args(arguments), gives_up)?;
             if !output.status.success() {
                 return Err(io::Error::other(output.status.to_string()));
             }

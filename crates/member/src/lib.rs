@@ -1,6 +1,7 @@
 //! One member's process: peers, disk, client API, posting.
 
 mod background;
+mod command;
 mod config;
 mod connector;
 mod driver;

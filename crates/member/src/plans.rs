@@ -33,7 +33,6 @@ use crate::{
     gateway::Routes,
     input::Input,
     keys::{KeyRing, Seat},
-    readiness,
     status::Standby,
     upgrade,
 };
@@ -78,15 +77,12 @@ impl Plans {
 
     /// This member's seat. If it has none, the keys are read again, as new ones may have been made.
     pub fn seat_in(&self, committee: &Committee) -> Option<Seat> {
-        let mut keys = self.keys.lock();
-        if keys.seat_in(committee).is_none() {
-            let config = self.connector.settings.borrow().clone();
-            match KeyRing::load(&config) {
-                Ok(read) => keys.extend(read),
-                Err(error) => tracing::error!(%error, "cannot read the keys again"),
-            }
+        let has_seat = self.keys.lock().seat_in(committee).is_some();
+        let config = self.connector.settings.borrow().clone();
+        if !has_seat && let Some(read) = KeyRing::load_again(&config) {
+            self.keys.lock().extend(read);
         }
-        keys.seat_in(committee)
+        self.keys.lock().seat_in(committee)
     }
 
     /// Gets ready for a plan, and returns the nonce for the acceptance. The admin port has no
@@ -130,6 +126,9 @@ impl Plans {
         let config = self.connector.settings.borrow().clone();
         upgrade::check_staged(&config, None, next).map_err(refusal)?;
         let status = self.status.borrow();
+        if status.is_spare_short_of_disk() {
+            return Err(Refusal::new(Code::DiskFull, "it has less than `min_free_disk_mib` free"));
+        }
         if !status.voting && status.standby() != Some(Standby::Level) {
             let why = "the member has not caught up, or its clock is wrong: see its /readyz";
             return Err(Refusal::new(Code::CatchingUp, why));
@@ -151,11 +150,7 @@ impl Plans {
     fn submit(&self, plan: Plan) -> Result<(), Refusal> {
         let current = self.epochs.known().newest().clone();
         let next = Arc::new(plan.verify(&current, now_ms()).map_err(refusal)?);
-        if !readiness::has_quorum_with_safety_states(&plan, &next) {
-            return Err(refusal(
-                "fewer than a quorum of the next committee have accepted it with their safety states",
-            ));
-        }
+        plan.check_safety_states(&current).map_err(refusal)?;
         let _changing = self.changing.lock();
         plan.next(self.epochs.known().newest()).map_err(refusal)?;
         let order = |it: &Plan| (it.expiry_ms, it.digest(), it.acceptances.len());

@@ -16,11 +16,6 @@ use crate::epochs::dial;
 
 const ANSWER_TIME: Duration = Duration::from_secs(3);
 
-/// Whether a quorum of `next` had their safety states when they accepted this verified plan.
-pub fn has_quorum_with_safety_states(plan: &Plan, next: &Committee) -> bool {
-    plan.acceptances.iter().filter(|it| it.nonce != 0).count() >= next.quorum()
-}
-
 /// One sentence for each member of `next` that would count toward f from the start. Each of the others
 /// has shown that it holds the plan, and all of them are linked to each other.
 pub async fn unready_members(plan: &Plan, next: &Committee) -> Vec<String> {

@@ -71,8 +71,12 @@ pub struct Status {
     pub abstaining: bool,
     /// Whether it stands by with a safety state that does not let it sign (R1).
     pub must_recover: bool,
-    /// Whether it cannot join until it, or a peer, has heard from the ledger (R19).
+    /// Whether it cannot join until it, or a quorum, has heard from the ledger (R19).
     pub waits_for_ledger: bool,
+    /// Whether it and enough others for a quorum are recovering, so that none of them can (R20).
+    pub is_quorum_recovering: bool,
+    /// Whether it has less than `min_free_disk_mib` free.
+    pub is_disk_full: bool,
     /// Its view.
     pub view: u64,
     /// Who leads that view.
@@ -101,6 +105,8 @@ impl Status {
             abstaining: false,
             must_recover: false,
             waits_for_ledger: false,
+            is_quorum_recovering: false,
+            is_disk_full: false,
             view: 0,
             leader: MemberId(0),
             connected: MemberSet::default(),
@@ -114,10 +120,10 @@ impl Status {
     /// Goes on to another committee, and drops all that was said of the old one. Clients that are
     /// being held for the new replica stay so (N9).
     pub fn enter(&mut self, committee: Arc<Committee>, seat: Option<MemberId>) {
-        let Self { refusing, view, stale_at, .. } = *self;
+        let Self { refusing, view, stale_at, is_disk_full, .. } = *self;
         let (final_round, fresh_until) = (self.final_round.take(), Some(Uptime::now()));
         let new = Self::new(committee, seat);
-        *self = Self { refusing, view, stale_at, fresh_until, final_round, ..new };
+        *self = Self { refusing, view, stale_at, fresh_until, final_round, is_disk_full, ..new };
     }
 
     /// Its number, if it has a seat.
@@ -152,8 +158,10 @@ impl Status {
     pub(crate) fn unready(&self) -> Option<&'static str> {
         match self.role {
             Role::Standby(Standby::Leaving) => Some("leaving"),
+            _ if self.is_spare_short_of_disk() => Some(Code::DiskFull.name()),
             Role::Standby(Standby::Behind) => Some(Code::CatchingUp.name()),
             Role::Standby(Standby::Level) => Some("standby"),
+            Role::Seated(_) if self.is_quorum_recovering => Some("quorum_lost"),
             Role::Seated(_) if self.waits_for_ledger && self.refusing == Some(Code::CatchingUp) => {
                 Some("waiting_for_ledger")
             }
@@ -163,6 +171,11 @@ impl Status {
                 code.map(Code::name).or(self.abstaining.then_some("abstaining"))
             }
         }
+    }
+
+    /// Whether it would refuse every transaction if it were given a seat.
+    pub(crate) fn is_spare_short_of_disk(&self) -> bool {
+        self.is_disk_full && self.standby().is_some()
     }
 
     pub(crate) fn is_stale(&self) -> bool {

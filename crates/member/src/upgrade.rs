@@ -5,12 +5,13 @@ use std::{
     io,
     path::{Path, PathBuf},
     process::{Command, Stdio},
+    time::Instant,
 };
 
 use larkspur_proof::Committee;
 use larkspur_protocol::PROTOCOL_VERSION;
 
-use crate::Config;
+use crate::{Config, command};
 
 /// The binary's one copy of its version. The test of upgrades finds it by the label, and raises it
 /// in a copy of the file, to get a later release without a second build.
@@ -63,7 +64,9 @@ pub fn check_staged(
     let binary = config.next_binary.clone().ok_or(UpgradeError::NotStaged(needed))?;
     let flags = config_file.into_iter().flat_map(|file| [Path::new("--config"), file]);
     let ask = |path| {
-        Command::new(path).args(["epoch", "protocol"]).args(flags).stdin(Stdio::null()).output()
+        let (mut program, began) = (Command::new(path), Instant::now());
+        program.args(["epoch", "protocol"]).args(flags).stderr(Stdio::piped());
+        command::output_unless(&mut program, &|| began.elapsed() > command::TIME_LIMIT)
     };
     // A bare name would be looked for in PATH.
     let output = std::path::absolute(&binary).and_then(ask);

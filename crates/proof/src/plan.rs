@@ -133,6 +133,9 @@ pub enum PlanError {
         /// The names of the others.
         missing: Vec<String>,
     },
+    /// The next committee could never commit anything.
+    #[error("fewer than a quorum of the next committee have accepted it with their safety states")]
+    TooFewSafetyStates,
     /// The key that was to sign is not in that committee.
     #[error("this key belongs to no member of the {0}")]
     NotAMember(Side),
@@ -215,6 +218,13 @@ impl Plan {
         let next = self.next(current)?;
         self.check_endorsements(Side::Next, &next)?;
         Ok(next)
+    }
+
+    /// Checks that a quorum of the next committee had their safety states when they accepted this
+    /// verified plan (N14).
+    pub fn check_safety_states(&self, current: &Committee) -> Result<(), PlanError> {
+        let able = self.acceptances.iter().filter(|it| it.nonce != 0).count();
+        (able >= self.next(current)?.quorum()).then_some(()).ok_or(PlanError::TooFewSafetyStates)
     }
 
     fn check_current(&self, current: &Committee) -> Result<(), PlanError> {

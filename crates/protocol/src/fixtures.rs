@@ -116,6 +116,15 @@ impl Member {
 
     /// Is sent the first block of view 1, and says whether it votes for it.
     pub fn votes_for_block(&mut self, views_ended: u8) -> bool {
+        self.votes_for_block_with(views_ended, None)
+    }
+
+    /// The same for a block that may close the epoch.
+    pub fn votes_for_block_with(
+        &mut self,
+        views_ended: u8,
+        plan: Option<Arc<larkspur_proof::Plan>>,
+    ) -> bool {
         let Self { cx, safety, voter, fetcher, pacemaker, mempool, .. } = self;
         let (view, parent, unix_ms) = (View(1), Ballot::GENESIS.block, cx.clock.unix_ms);
         let (round, bundles, recovery_nonces, tc) = Default::default();
@@ -129,7 +138,7 @@ impl Member {
             bundles,
             recovery_nonces,
             tc,
-            plan: None,
+            plan,
         };
         let id = block.id();
         voter.accept(cx, safety, fetcher, Arc::new(block));

@@ -226,7 +226,24 @@ fn ids(blocks: &Blocks) -> impl DoubleEndedIterator<Item = BlockId> {
 
 #[cfg(test)]
 mod tests {
+    use larkspur_proof::fixtures::Fixture;
+
     use crate::fixtures::Member;
+
+    #[test]
+    fn a_closing_block_gets_a_vote_only_if_a_quorum_accepted_it_with_their_safety_states() {
+        for (nonces, votes) in [([0, 0, 0, 0], false), ([1, 2, 0, 0], false), ([1, 0, 3, 4], true)]
+        {
+            let mut member = Member::leader_of(0);
+            let fixture = Fixture::new(member.cx.committee.size());
+            let next = fixture.successor(10..14, |_| ());
+            let mut plan = fixture.plan(&next, u64::MAX);
+            for (key, nonce) in next.identities.iter().zip(nonces) {
+                plan.accept(&fixture.committee, key, nonce).unwrap();
+            }
+            assert_eq!(member.votes_for_block_with(0, Some(plan.into())), votes, "{nonces:?}");
+        }
+    }
 
     #[test]
     fn a_vote_to_skip_k_members_needs_f_plus_one_plus_k_other_witnesses_and_the_leader_is_one() {

@@ -47,10 +47,15 @@ async fn known_issue_an_interrupted_settle_fails_each_time_that_it_is_run_again(
 }
 
 #[tokio::test]
-#[should_panic(expected = "it follows a transaction that never existed")]
-async fn known_issue_an_ordered_transaction_can_follow_a_mistyped_id() {
+async fn an_ordered_transaction_cannot_follow_a_mistyped_id() {
     let stage = Stage::start(committee_of(4)).await;
-    let mut mistyped = stage.till.confirm(1).await[0].id;
+    let paid = stage.till.confirm(1).await.remove(0);
+    for member in stage.everyone().iter() {
+        let admin = stage.config(member).admin_listen;
+        let height = async || crate::stage::metric(admin, "larkspur_certified_height").await;
+        until("it is certified", async || height().await > Some(paid.header().height.0)).await;
+    }
+    let mut mistyped = paid.id;
     *mistyped.0.last_mut().unwrap() ^= 1;
     let draft = stage.client.draft(b"next", Duration::from_secs(200));
     let ordered = TransactionDraft { via: Via::After(mistyped), ..draft }.sign(&stage.till.key);

@@ -533,8 +533,7 @@ async fn at_the_end_of_an_epoch_each_member_becomes_the_binary_that_speaks_the_n
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the plan was carried out")]
-async fn known_issue_a_plan_may_name_a_ledger_url_at_which_nothing_answers() {
+async fn a_plan_with_a_ledger_url_at_which_nothing_answers_is_refused() {
     let stage = Stage::start(committee_of(4)).await;
     let (dir, nobody) = (stage.cluster.layout().dir(), TcpSocket::new_v4().unwrap());
     nobody.bind(([127, 0, 0, 1], 0).into()).unwrap();
@@ -543,11 +542,46 @@ async fn known_issue_a_plan_may_name_a_ledger_url_at_which_nothing_answers() {
         larkspur(dir, &signing(operator, &digest)).await;
     }
     assert_ne!(larkspur(dir, "epoch submit plan.lkpl").await.0, 0, "the plan was carried out");
+
+    let same_ledger = stage.cluster.committee().file().ledger.url.replace("127.0.0.1", "localhost");
+    sign(dir, &FOUNDERS, &plan(dir, &format!("--ledger-url {same_ledger}")).await).await;
+    run(dir, "epoch submit plan.lkpl").await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "a spare that is short of disk says standby")]
-async fn known_issue_a_spare_that_is_short_of_disk_does_not_say_so() {
+async fn keys_that_have_had_a_seat_are_not_offered_as_new() {
+    let stage = Stage::start(committee_of(4)).await;
+    let (dir, key) = (stage.cluster.layout().dir(), stage.config(MemberId(0)).key);
+    fs::copy(&key, key.with_added_extension("next")).unwrap();
+    assert_refused(dir, "epoch new-keys --config member-0/member.toml", 1, "had a seat").await;
+}
+
+/// The command hangs from its second call on, which comes when the member finds that it has no seat.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_member_with_no_seat_stands_by_and_stops_while_its_key_command_hangs() {
+    let stage = Stage::start(committee_of(4)).await;
+    let mut spare = Joiner::set_up(&stage, "spare").await;
+    let script = r#"mkdir "$0.read" && exec cat "$0"; while [ -e "$0" ]; do sleep 1; done"#;
+    spare.configure(|it| {
+        it.key_command = ["sh", "-c", script, it.key.to_str().unwrap()].map(String::from).into();
+    });
+    for is_at_start in [false, true] {
+        let mut process = spare.start();
+        let log = spare.dir.join("logs/spare.log");
+        let calls = || fs::read_to_string(&log).unwrap().matches("mkdir:").count();
+        until("the command hangs", async || calls() > is_at_start.into()).await;
+        if !is_at_start {
+            until_readyz_says(&spare.config, "standby").await;
+        }
+        let pid = rustix::process::Pid::from_raw(process.id().unwrap() as i32).unwrap();
+        kill_process(pid, Signal::TERM).unwrap();
+        until("it stops", async || process.try_wait().unwrap().is_some_and(|it| it.success()))
+            .await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_spare_that_is_short_of_disk_says_so_and_accepts_no_plan() {
     let stage = Stage::start(committee_of(4)).await;
     let mut spare = Joiner::set_up(&stage, "spare").await;
     spare.configure(|config| config.min_free_disk_mib = 1 << 30);
@@ -558,4 +592,7 @@ async fn known_issue_a_spare_that_is_short_of_disk_does_not_say_so() {
         answer.contains("disk_full")
     })
     .await;
+    let dir = stage.cluster.layout().dir();
+    let digest = plan(dir, "--add spare/entry.json").await;
+    assert_refused(dir, &signing("spare", &digest), 4, "min_free_disk_mib").await;
 }

@@ -149,14 +149,20 @@ impl Stage {
         Pid::from_raw(self.cluster.pid(member).unwrap() as i32).unwrap()
     }
 
-    /// After a restart of all with no ledger: signals member 0 once it says that it waits (R19).
+    /// After a restart of all with no ledger: signals each running member, once member 0 says that it
+    /// waits (R19).
     pub async fn go_on_without_ledger(&self) {
-        let admin = self.config(MemberId(0)).admin_listen;
-        until("member 0 waits for the ledger", async || {
-            http_get(admin, "/readyz").await.is_some_and(|it| it.ends_with("waiting_for_ledger\n"))
-        })
-        .await;
-        kill_process(self.pid(MemberId(0)), Signal::USR1).unwrap();
+        let running = self.everyone().iter().filter(|&it| self.cluster.pid(it).is_some());
+        let running = Vec::from_iter(running);
+        for &member in &running {
+            let admin = self.config(member).admin_listen;
+            let is_due = |it: String| member > MemberId(0) || it.ends_with("waiting_for_ledger\n");
+            until("it waits for the ledger", async || {
+                http_get(admin, "/readyz").await.is_some_and(is_due)
+            })
+            .await;
+        }
+        running.into_iter().for_each(|it| kill_process(self.pid(it), Signal::USR1).unwrap());
     }
 
     pub fn config(&self, member: MemberId) -> Config {

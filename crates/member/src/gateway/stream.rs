@@ -5,6 +5,7 @@ use std::{net::IpAddr, sync::Arc, time::Instant};
 use axum::http::{HeaderMap, header::AUTHORIZATION};
 use bytes::Bytes;
 use larkspur_api::{Code, Refusal, server::Connection, token, v1};
+use larkspur_logserver::Host;
 use larkspur_proof::{CertificateKind, Committee, Transaction, codec::Codec};
 use larkspur_protocol::{
     Load,
@@ -105,6 +106,13 @@ impl Stream {
                 Ok(transaction) => {
                     *excess_malformed = excess_malformed.saturating_sub(1);
                     queued.push((Submission { transaction, ticket, refusing }, bytes.len()));
+                }
+                // It may have missed a plan that raised the limit.
+                Err(refusal)
+                    if refusal.code == Code::Oversized
+                        && let Some(code) = shared.behind() =>
+                {
+                    answers::refuse([ticket], code);
                 }
                 Err(refusal) => {
                     *excess_malformed =

@@ -18,7 +18,10 @@ use larkspur_proof::{Batch, CertificateKind, Committee, Transaction, TxId};
 use larkspur_protocol::EarlyBatch;
 use parking_lot::{Mutex, MutexGuard};
 
-use super::answers::{self, Submission, Ticket};
+use super::{
+    answers::{self, Submission, Ticket},
+    id_checks::IdChecks,
+};
 
 /// The table, and whether a new waiter wants a final certificate.
 pub(super) struct Waiters(Mutex<Table>, AtomicBool);
@@ -30,6 +33,7 @@ struct Table {
     head: Head,
     /// No waiter gives up before this.
     earliest_give_up_ms: u64,
+    id_checks: IdChecks,
 }
 
 /// All who wait for one id. Nearly always there is one, which then needs no allocation.
@@ -58,7 +62,12 @@ pub(super) struct Admitted {
 impl Waiters {
     pub(super) fn new(head: Head) -> Self {
         Self(
-            Mutex::new(Table { by_id: HashMap::new(), head, earliest_give_up_ms: u64::MAX }),
+            Mutex::new(Table {
+                by_id: HashMap::new(),
+                head,
+                earliest_give_up_ms: u64::MAX,
+                id_checks: IdChecks::default(),
+            }),
             AtomicBool::new(false),
         )
     }
@@ -68,14 +77,14 @@ impl Waiters {
     /// cannot make a client give up on a live transaction.
     pub(super) fn admit(
         &self,
-        index_of: impl FnMut(&TxId) -> Result<Option<u64>, Refusal>,
+        mut index_of: impl FnMut(&TxId) -> Result<Option<u64>, Refusal>,
         committee: &Committee,
         submissions: Vec<Submission>,
         refusing: Option<Code>,
         expired: Code,
     ) -> Admitted {
         let mut admitted = Admitted::default();
-        let (mut table, indexes) = match self.look_up_and_lock(&submissions, index_of) {
+        let (mut table, indexes) = match self.look_up_and_lock(&submissions, &mut index_of) {
             Ok(found) => found,
             Err(failure) => {
                 answers::refuse(submissions.into_iter().map(|failed| failed.ticket), failure);
@@ -102,7 +111,15 @@ impl Waiters {
                 // Sequenced, and only its certificate is missing.
                 (Some(_), None) => table.add(id, ticket, u64::MAX),
                 _ if expiry_ms < head.log_time_ms => late.push((expiry_ms, ticket)),
+                // A member that is behind may have missed a plan that raised the limit.
+                _ if expiry_ms > latest_ms && expired != Code::Expired => refuse(expired, ticket),
                 _ if expiry_ms > latest_ms => refuse(Code::LifetimeTooLong, ticket),
+                _ if transaction
+                    .after()
+                    .is_some_and(|it| table.is_mistyped(&it, &mut index_of)) =>
+                {
+                    refuse(Code::OutOfOrder, ticket);
+                }
                 _ => {
                     table.add(id, ticket, expiry_ms);
                     admitted.fresh.push(transaction);
@@ -165,6 +182,7 @@ impl Waiters {
             }
         }
         table.head = Head::of(batch.header());
+        table.id_checks.add(batch);
         drop(table);
         answers::confirm(batch, confirmed);
     }
@@ -209,6 +227,17 @@ impl Waiters {
 }
 
 impl Table {
+    /// Whether the index takes this id for another that is certified. It reads only memory.
+    fn is_mistyped(
+        &self,
+        id: &TxId,
+        index_of: impl FnOnce(&TxId) -> Result<Option<u64>, Refusal>,
+    ) -> bool {
+        id.expiry_ms() >= self.head.log_time_ms
+            && !self.by_id.contains_key(id)
+            && matches!(index_of(id), Ok(Some(index)) if self.id_checks.rules_out(index, id))
+    }
+
     fn add(&mut self, id: TxId, ticket: Ticket, give_up_ms: u64) {
         self.earliest_give_up_ms = self.earliest_give_up_ms.min(give_up_ms);
         match self.by_id.entry(id) {

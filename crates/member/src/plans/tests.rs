@@ -58,15 +58,6 @@ async fn a_member_takes_a_plan_only_if_a_quorum_accepted_it_with_their_safety_st
     }
 }
 
-/// Voters judge a closing block by `Plan::verify` alone (N1).
-#[test]
-#[should_panic(expected = "voters would accept it")]
-fn known_issue_a_byzantine_leader_can_hand_over_to_joiners_without_safety_states() {
-    let fixture = Fixture::new(4);
-    let verdict = plan(&fixture, &[0; 4]).verify(&fixture.committee, 0);
-    assert!(verdict.is_err(), "voters would accept it");
-}
-
 /// A joiner has only accepted the plan, as it is submitted to the current members alone. If its
 /// source freezes at the close, the next quorum waits until its usual patience has run out.
 #[tokio::test]
@@ -93,10 +84,8 @@ async fn known_issue_a_joiner_is_slow_to_learn_that_the_epoch_has_closed() {
     assert!(asks_again(false).await, "a joiner does not ask for the closing proof");
 }
 
-/// A leaver needs no key, and serves no client until this call returns.
 #[tokio::test]
-#[should_panic(expected = "it waits for as long as the command hangs")]
-async fn known_issue_a_key_command_that_hangs_freezes_a_leaver() {
+async fn a_key_command_that_hangs_is_given_up() {
     let (fixture, dir) = (Fixture::new(4), TempDir::new().unwrap());
     let mut leaver = member(&fixture, &dir).await;
     let (mut config, ended) =

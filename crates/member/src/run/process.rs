@@ -4,7 +4,7 @@ use std::{io, sync::Arc, time::Duration};
 
 use larkspur_archive::Custody;
 use larkspur_base::{Base, Node};
-use larkspur_proof::Committees;
+use larkspur_proof::{Committee, Committees};
 use larkspur_protocol::{Load, OldLane, Recovered};
 use larkspur_store::{Ids, OpeningsFile, Reader, Store, Writer};
 use parking_lot::Mutex;
@@ -24,6 +24,7 @@ use crate::{
     epochs::Epochs,
     feeds::Feeds,
     gateway::{self, Gateway},
+    keys::{KeyRing, Seat},
     links::Port,
     metrics::{Metrics, UnmirroredBatches},
     plans::Plans,
@@ -36,6 +37,9 @@ use crate::{
 /// Chunks of checked transactions on their way to the replica. Beyond this, the gateway refuses. The
 /// checker makes 500 a second, which must all fit while they are held for a new replica.
 const WAITING_SUBMISSIONS: usize = 2_048;
+
+/// How long clients wait while a member that seems to have no seat reads its keys again.
+const KEYS_WAIT: Duration = Duration::from_millis(500);
 
 /// What one epoch hands to the next.
 pub(super) struct Handover {
@@ -172,12 +176,13 @@ impl Process<'_> {
         loop {
             self.plans.forget();
             let known = self.epochs.known();
-            let (epoch, seat) = (known.newest().epoch(), self.plans.seat_in(known.newest()));
+            let (epoch, seat) = (known.newest().epoch(), self.seat_in(known.newest())?);
             let me = seat.as_ref().map(|seat| seat.me);
             self.status.send_modify(|status| status.enter(known.newest().clone(), me));
             self.gateway.set_lane_limit(Load::lane_limit(known.newest()));
-            for committee in &known.all()[std::mem::replace(&mut told_ledger, known.all().len())..]
-            {
+            // Keys that come late may yet give it a seat in the newest.
+            let told = (known.all().len() - usize::from(seat.is_none())).max(told_ledger);
+            for committee in &known.all()[std::mem::replace(&mut told_ledger, told)..] {
                 let seat = self.plans.keys.lock().seat_in(committee);
                 let seat = seat.map(|seat| (seat.me, seat.keys.identity()));
                 self.base.ledger.add_epoch(committee.clone(), seat);
@@ -212,6 +217,24 @@ impl Process<'_> {
             let Some(next) = next else { return Ok(()) };
             handover = next;
         }
+    }
+
+    /// If its keys are slow to come, the member stands by until they have.
+    fn seat_in(&self, committee: &Arc<Committee>) -> io::Result<Option<Seat>> {
+        let plans = Arc::downgrade(&self.plans);
+        if self.plans.keys.lock().seat_in(committee).is_none() {
+            let (done, is_done) = std::sync::mpsc::sync_channel::<()>(0);
+            let config = self.member.settings.borrow().clone();
+            std::thread::Builder::new().name("keys".into()).spawn(move || {
+                // Until then it must not keep the store open.
+                if let Some((read, plans)) = KeyRing::load_again(&config).zip(plans.upgrade()) {
+                    plans.keys.lock().extend(read);
+                }
+                drop(done);
+            })?;
+            _ = is_done.recv_timeout(KEYS_WAIT);
+        }
+        Ok(self.plans.keys.lock().seat_in(committee))
     }
 
     /// `None` if the member is stopped first.

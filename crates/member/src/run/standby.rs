@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use futures::StreamExt;
 use larkspur_api::Code;
-use larkspur_proof::{Batch, ClosingProof, Committees, Height, Transaction};
+use larkspur_proof::{Batch, ClosingProof, Committee, Committees, Height, Transaction};
 use larkspur_protocol::{Kept, Load, Standby, Verified, Verifier, Wanted, admission::Credit};
 use tokio::time::sleep;
 
@@ -23,7 +23,7 @@ const WRITE_BATCHES: usize = 32;
 const PAUSE: Duration = Duration::from_millis(250);
 
 impl Process<'_> {
-    /// Stands by until the newest epoch has closed, or else until the member is stopped.
+    /// Stands by until the newest epoch has closed or it has a seat, or else until the member is stopped.
     pub(super) fn stand_by(
         &self,
         known: &Arc<Committees>,
@@ -63,6 +63,7 @@ impl Process<'_> {
             tokio::select! {
                 biased;
                 _ = self.epochs.closing_of(committee.epoch()) => Ok(()),
+                () = self.until_seated(committee) => Ok(()),
                 ended = self.follow(known, &mut standby, &feeds) => ended,
                 () = self.turn_away(&mut submissions, code) => unreachable!("the gateway is running"),
                 never = self.report(known, &feeds) => match never {},
@@ -77,6 +78,13 @@ impl Process<'_> {
             self.hold_clients();
         }
         Ok(Some(Handover { recovered: standby.leave(), submissions, lane: None, is_level }))
+    }
+
+    /// Returns if keys that were slow to come give the member a seat after all.
+    async fn until_seated(&self, committee: &Committee) {
+        while self.plans.keys.lock().seat_in(committee).is_none() {
+            sleep(PAUSE).await;
+        }
     }
 
     /// Returns once the log has the epoch's closing batch.
@@ -112,10 +120,6 @@ impl Process<'_> {
                     while let Some(run) = runs.next().await
                         && standby.wanted() == Wanted::From(run[0].header().height)
                     {
-                        // Only a working committee makes recent batches (R19).
-                        if run.last().is_some_and(|last| feeds.is_recent(last.header())) {
-                            self.member.informed.set();
-                        }
                         if self.append(known, standby, run)? {
                             return Ok(());
                         }

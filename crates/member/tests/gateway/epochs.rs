@@ -49,8 +49,7 @@ async fn a_client_may_have_as_much_in_flight_as_the_lane_of_the_present_committe
 
 /// A plan that it has not heard of may have raised the limit, and the payment may be confirmed.
 #[tokio::test]
-#[should_panic(expected = "it judges by a limit that may be old")]
-async fn known_issue_a_member_that_is_catching_up_says_oversized() {
+async fn a_member_that_is_catching_up_does_not_say_oversized() {
     let rig = Rig::new();
     rig.refuse(Some(Code::CatchingUp));
     let (network, expiry_ms) = (rig.fixture.committee.network(), rig.log_time_ms + 60_000);

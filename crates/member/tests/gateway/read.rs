@@ -293,3 +293,50 @@ async fn feeds_are_counted_and_given_back() {
     drop(feeds);
     until(async || open().await.is_ok()).await;
 }
+
+/// Its clocks were paused with it, so its last answers from a quorum still look recent.
+#[tokio::test]
+async fn a_member_that_was_paused_denies_nothing_until_a_quorum_has_answered_again() {
+    use larkspur_api::uptime::Uptime;
+    let mut rig = Rig::new();
+    let in_an_hour = Uptime::now() + std::time::Duration::from_secs(3_600);
+    rig.status.send_modify(|status| status.fresh_until = Some(in_an_hour));
+    rig.gateway.note_complete_at(Uptime::now());
+    let (paid, client) = (rig.transactions(2), rig.client());
+    let look_up = async |nth: usize| {
+        let by = v1::lookup_request::By::Id(paid[nth].id().0.to_vec().into());
+        let found = client.clone().lookup(v1::LookupRequest { by: Some(by) }).await;
+        found.map(drop).map_err(|status| larkspur_api::Refusal::from(status).code)
+    };
+    for (nth, missed, answer) in [(0, &paid[..1], Ok(())), (1, &[], Err(Code::NotFound))] {
+        let catch_up = async {
+            soon(rig.gateway.until_freshness_is_wanted()).await;
+            rig.certify(missed);
+            rig.gateway.note_complete_at(Uptime::now());
+        };
+        assert_eq!(tokio::join!(look_up(nth), catch_up).0, answer);
+    }
+    assert_eq!(look_up(1).await, Err(Code::Stalled));
+}
+
+#[tokio::test]
+async fn an_ordered_transaction_cannot_follow_a_mistyped_id_of_a_certified_one() {
+    use larkspur_proof::{TransactionDraft, Via};
+    let mut rig = Rig::new();
+    let (paid, network) = (rig.transactions(3), rig.fixture.committee.network());
+    rig.certify(&paid);
+    rig.pass_ms(10_000).await;
+    let after = |byte: usize, mistake: u8| {
+        let mut id = *paid[1].id();
+        id.0[byte] ^= mistake;
+        let (via, expiry_ms) = (Via::After(id), id.expiry_ms());
+        TransactionDraft { network, via, expiry_ms, salt: 0, payload: b"" }
+            .sign(&rig.fixture.sender)
+    };
+    let sent = [after(7, 1), after(24, 0x80), after(39, 1), after(39, 0)];
+    let mut stream = rig.stream().await;
+    stream.send(&sent).await;
+    assert_eq!(rig.take(1).await, sent[3..]);
+    rig.certify(&sent[3..]);
+    assert_eq!(stream.outcomes().await[..3], [Err(Code::OutOfOrder); 3]);
+}

@@ -4,8 +4,10 @@ mod catch_up;
 mod fetcher;
 mod held_starts;
 mod joining;
+mod lost_quorum;
 mod requests;
 
 pub use fetcher::{Fetcher, serve_blocks, serve_contents};
 pub use held_starts::HeldStarts;
 pub use joining::{Joining, serve_batches, serve_report};
+pub use lost_quorum::LostQuorum;

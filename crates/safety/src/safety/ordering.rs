@@ -36,6 +36,10 @@ impl Safety {
         {
             return false;
         }
+        // Readiness (N14). Such a block is still valid, as members of 0.2.0 may have given it a QC.
+        if block.plan.as_ref().is_some_and(|it| it.check_safety_states(&self.committee).is_err()) {
+            return false;
+        }
         // The lock (V3) goes by the block's own TC, as that is the one that its batch will show (C9).
         let tc = node.verified_tc(&mut self.authenticator);
         if tc.is_none() && block.tc.is_some() {

@@ -16,7 +16,8 @@ use crate::{
 
 const POLL: Duration = Duration::from_millis(20);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
-const READYZ_TIMEOUT: Duration = Duration::from_millis(200);
+/// A member asks a quorum before it says that it is ready.
+const READYZ_TIMEOUT: Duration = Duration::from_secs(1);
 /// A host asks a process that is ready again after this long.
 const READYZ_INTERVAL: Duration = Duration::from_secs(1);
 /// A host starts a process that has ended by itself again after this long, as a service manager

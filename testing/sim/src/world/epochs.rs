@@ -17,6 +17,8 @@ use crate::{
 const ASKING_PERCENT: u64 = 20;
 /// How long after a plan has expired the operators sign another.
 const SIGN_AGAIN_MS: u64 = 1_000;
+/// The nonce in the acceptance of a machine that has since gone down.
+const ENDED_PROCESS: u128 = 2;
 
 /// How often honest members took the rarer ways through a change.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -126,7 +128,8 @@ impl World<'_> {
         let (old, new) = (&self.epochs.keyrings[epoch], &self.epochs.keyrings[epoch + 1]);
         let mut plan = old.fixture.plan(&new.fixture, unix_ms + lasts_ms);
         for (machine, key) in new.machines().iter().zip(&new.fixture.identities) {
-            let nonce = self.hosts[machine.index()].nonce.as_ref().map_or(0, |it| it.get());
+            let nonce =
+                self.hosts[machine.index()].nonce.as_ref().map_or(ENDED_PROCESS, |it| it.get());
             plan.accept(&old.fixture.committee, key, nonce).expect("it has a seat");
         }
         self.trace(format_args!("a plan is signed for {:?}", change.machines));

@@ -57,7 +57,7 @@ async fn a_quorum_of_old_disks_waits_for_the_ledger_and_contradicts_nothing_sett
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn one_operators_signal_lets_the_committee_go_on_for_one_start() {
+async fn the_operators_signals_let_the_committee_go_on_for_one_start() {
     let mut stage = Stage::start(committee_of(4)).await;
     stage.till.confirm(1).await;
     stage.cluster.kill_ledger().await;
@@ -67,6 +67,7 @@ async fn one_operators_signal_lets_the_committee_go_on_for_one_start() {
         assert_that_they_wait(&stage, &[0, 1, 2, 3]).await;
         if is_signalled {
             kill_process(stage.pid(MemberId(2)), Signal::USR1).unwrap();
+            kill_process(stage.pid(MemberId(3)), Signal::USR1).unwrap();
             stage.till.confirm(1).await;
         }
     }
@@ -106,11 +107,9 @@ async fn old_disks_that_go_on_with_a_closed_epoch_learn_of_its_end_from_the_ledg
     let (member, admin) = (MemberId(0), stage.config(MemberId(0)).admin_listen);
     let logged = stage.log(member).len();
     stage.cluster.apply(Action::RollbackDisk, Target::members(OLD)).await.unwrap();
+    stage.go_on_without_ledger().await;
     until("they go on", async || {
         let readiness = http_get(admin, "/readyz").await.unwrap_or_default();
-        if readiness.ends_with("waiting_for_ledger\n") {
-            kill_process(stage.pid(member), Signal::USR1).unwrap();
-        }
         readiness.ends_with("\nok\n")
     })
     .await;
