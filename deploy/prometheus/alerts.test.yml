@@ -139,6 +139,7 @@ tests:
       - { series: 'larkspur_settled_height{instance="bad"}', values: 7x60 }
       - { series: 'larkspur_settled_height{instance="good"}', values: 7x12 8x12 9x12 10x30 }
     alert_rule_test:
+      - { alertname: LarkspurNotSettling, eval_time: 11m, exp_alerts: [] }
       - alertname: LarkspurNotSettling
         eval_time: 40m
         exp_alerts:
@@ -259,15 +260,18 @@ tests:
   - interval: 1m
     input_series:
       - { series: 'larkspur_waits_for_archives{instance="bad"}', values: 1x60 }
+      - { series: 'larkspur_ledger_waits_for_archives{instance="ledger"}', values: 1x60 }
       - { series: 'larkspur_waits_for_archives{instance="good"}', values: 0x6 1x3 0x50 }
     alert_rule_test:
       - alertname: LarkspurWaitsForArchives
         eval_time: 10m
         exp_alerts:
           - exp_labels: { instance: bad, severity: warning }
-            exp_annotations:
-              summary: This member cannot prune, as too few archives have a batch.
+            exp_annotations: &waits-for-archives
+              summary: This node cannot prune, as too few archives have a batch.
               runbook: runbook.md#an-archive
+          - exp_labels: { instance: ledger, severity: warning }
+            exp_annotations: *waits-for-archives
   - interval: 1m
     input_series:
       - { series: 'larkspur_reaches_ledger{instance="bad"}', values: 0x60 }

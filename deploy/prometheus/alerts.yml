@@ -79,18 +79,19 @@ groups:
           summary: The member's clock and Prometheus's differ by over a second.
           runbook: runbook.md#a-wrong-clock
       - alert: LarkspurNotSettling
-        expr: changes(larkspur_settled_height[30m]) == 0
-        for: 5m
+        expr: changes(larkspur_settled_height[15m]) == 0
+        # Longer than a round, since a series that has just begun has no changes either.
+        for: 20m
         labels: { severity: page }
         annotations:
           summary: Nothing has settled for half an hour, so nothing is pruned.
           runbook: runbook.md#a-stalled-ledger
       - alert: LarkspurWaitsForArchives
-        expr: larkspur_waits_for_archives == 1
+        expr: larkspur_waits_for_archives == 1 or larkspur_ledger_waits_for_archives == 1
         for: 5m
         labels: { severity: warning }
         annotations:
-          summary: This member cannot prune, as too few archives have a batch.
+          summary: This node cannot prune, as too few archives have a batch.
           runbook: runbook.md#an-archive
       - alert: LarkspurCannotReachLedger
         expr: larkspur_reaches_ledger == 0
