@@ -3,9 +3,10 @@
 import asyncio
 import json
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
+from contextlib import closing, suppress
+from http import HTTPStatus
 from http.client import HTTPConnection, HTTPException, HTTPSConnection
-from typing import Any
+from typing import Any, NamedTuple
 from urllib.parse import urlsplit, urlunsplit
 
 from ._committee import Contract
@@ -15,6 +16,9 @@ from ._ledger import NO_SIGNATURE, FinalRound
 
 # The selectors of `roundDigest(uint64)`, `newestRound()` and `slotOf(bytes32)`.
 _ROUND_DIGEST, _NEWEST_ROUND, _SLOT_OF = map(bytes.fromhex, ("d123ce4a", "b17a495f", "a73dd29d"))
+# That of `closedInBlock(uint64)`, and the topic of `Closed(uint64,bytes)`.
+_CLOSED_IN_BLOCK = bytes.fromhex("590d34b7")
+_CLOSED = "0x973518273bd54055e8cb28911d6081895c6662436e5d1b7672f85d700f26ed3b"
 _WORD_BYTES = 32
 _ROUND_HEADER_BYTES = 216
 # An offset, a length and the padded header.
@@ -22,6 +26,39 @@ _NEWEST_ROUND_BYTES = 9 * _WORD_BYTES
 _MAX_ANSWER_BYTES = 1 << 20
 # Further calls wait for one of these, within their own time limit.
 _MAX_CALLS_AT_ONCE = 16
+# The errors with which providers limit the rate, and the pauses before a call is repeated.
+_RATE_LIMITS = (429, -32005)
+_RETRY_PAUSES_S = (0.25, 0.5, 0.75, 1.0, 1.25, 1.5, 1.75)
+
+_Block = dict[str, Any]
+
+
+class _Later(NamedTuple):
+    """A block after the finalized one. It has all of that one's rounds and slots, unchanged."""
+
+    block: object
+    final_number: int
+
+
+class _NoResult(Refusal):
+    """The node has answered, but not with what was asked for."""
+
+
+def _word(number: int) -> bytes:
+    return number.to_bytes(_WORD_BYTES)
+
+
+def _number(block: _Block) -> int:
+    try:
+        return int(block["number"], 16)
+    except (KeyError, TypeError, ValueError):
+        return 0
+
+
+def _round_in(answer: bytes) -> FinalRound | None:
+    header = answer[2 * _WORD_BYTES :][:_ROUND_HEADER_BYTES]
+    is_whole = len(header) == _ROUND_HEADER_BYTES
+    return decode(header + NO_SIGNATURE, FinalRound.read) if is_whole else None
 
 
 class EthereumNode:
@@ -36,26 +73,73 @@ class EthereumNode:
 
     async def digest(self, round_: int) -> bytes:
         """Raises `catching_up` if the round is not final at this node, which blames nobody."""
-        call = _ROUND_DIGEST + round_.to_bytes(_WORD_BYTES)
-        digest = await self._call(call, "finalized", _WORD_BYTES)
-        if not any(digest):
+        digest, later = await self._call_from(None, _ROUND_DIGEST + _word(round_), _WORD_BYTES)
+        if not any(digest) or (later and not await self._final_close(later, round_)):
             raise Refusal("catching_up", f"round {round_} is not final at the Ethereum node")
         return digest
 
-    async def newest(self, block: object = "finalized") -> FinalRound | None:
-        answer = await self._call(_NEWEST_ROUND, block, 2 * _WORD_BYTES, _NEWEST_ROUND_BYTES)
-        header = answer[2 * _WORD_BYTES :][:_ROUND_HEADER_BYTES]
-        return decode(header + NO_SIGNATURE, FinalRound.read) if header else None
+    async def newest(self, finalized: _Block | None = None) -> FinalRound | None:
+        lengths = 2 * _WORD_BYTES, _NEWEST_ROUND_BYTES
+        answer, later = await self._call_from(finalized, _NEWEST_ROUND, *lengths)
+        newest = _round_in(answer)
+        return await self._search_newest(later, newest) if later and newest else newest
 
     async def shows_unforced(self, id: bytes, round_: int) -> bool:
         """Whether one block has that round, and no forced slot for the transaction with this id."""
-        finalized = await self._ask("eth_getBlockByNumber", "finalized", False)
-        block = {"blockHash": finalized["hash"]}
-        slot, newest = (
-            await self._call(_SLOT_OF + id[-_WORD_BYTES:], block, 2 * _WORD_BYTES),
-            await self.newest(block),
-        )
+        finalized = await self._block("finalized")
+        slot, _ = await self._call_from(finalized, _SLOT_OF + id[-_WORD_BYTES:], 2 * _WORD_BYTES)
+        newest = await self.newest(finalized)
         return not any(slot) and newest is not None and newest.round >= round_
+
+    async def _call_from(
+        self, finalized: _Block | None, data: bytes, *lengths: int
+    ) -> tuple[bytes, _Later | None]:
+        """The answer at the finalized block, or else at a later one, which is then given too.
+
+        A node keeps the state of only its newest blocks, which late finality can outlast.
+        """
+        try:
+            at = {"blockHash": finalized["hash"]} if finalized else "finalized"
+            return await self._call(data, at, *lengths), None
+        except _NoResult:
+            final_number = _number(finalized or await self._block("finalized"))
+            if _number(latest := await self._block("latest")) <= final_number:
+                raise
+        later = _Later({"blockHash": latest["hash"]}, final_number)
+        return await self._call(data, later.block, *lengths), later
+
+    async def _final_close(self, later: _Later, round_: int) -> int:
+        """The block that closed a round, or 0 unless that is final."""
+        answer = await self._call(_CLOSED_IN_BLOCK + _word(round_), later.block, _WORD_BYTES)
+        return number if (number := int.from_bytes(answer)) <= later.final_number else 0
+
+    async def _search_newest(self, later: _Later, last: FinalRound) -> FinalRound | None:
+        """The newest final round, by bisection among those up to `last`."""
+        round_, closed_in, highest = 0, 0, last.round
+        while round_ < highest:
+            middle = (round_ + highest) // 2 + 1
+            if block := await self._final_close(later, middle):
+                round_, closed_in = middle, block
+            else:
+                highest = middle - 1
+        if round_ in (0, last.round):
+            return last if round_ else None
+        digest = await self._call(_ROUND_DIGEST + _word(round_), later.block, _WORD_BYTES)
+        wanted = {"address": self._contract.address, "topics": [_CLOSED, f"0x{round_:064x}"]}
+        blocks = {"fromBlock": hex(closed_in), "toBlock": hex(closed_in)}
+        events = await self._ask("eth_getLogs", wanted | blocks)
+        with suppress(LookupError, TypeError, ValueError):
+            if (
+                found := _round_in(bytes.fromhex(events[0]["data"][2:]))
+            ) and found.digest == digest:
+                return found
+        raise Refusal("unreachable", f"the Ethereum node lacks the event of round {round_}")
+
+    async def _block(self, tag: str) -> _Block:
+        block = await self._ask("eth_getBlockByNumber", tag, False)
+        if not isinstance(block, dict) or "hash" not in block:
+            raise Refusal("unreachable", f"the Ethereum node has no {tag} block")
+        return block
 
     async def _call(self, data: bytes, block: object, *lengths: int) -> bytes:
         """The contract's answer, which has one of these lengths.
@@ -73,20 +157,31 @@ class EthereumNode:
         except ValueError:
             raise Refusal("unreachable", "the Ethereum node's answer is not hex") from None
         if len(answer) not in lengths:
-            raise Refusal("catching_up", "the Ethereum node has no whole answer from the contract")
+            raise _NoResult(
+                "catching_up", "the Ethereum node has no whole answer from the contract"
+            )
         return answer
 
     async def _ask(self, method: str, *params: object) -> Any:
         body = json.dumps({"jsonrpc": "2.0", "id": 1, "method": method, "params": params})
+        pauses_s = iter(_RETRY_PAUSES_S)
+        while True:
+            match await self._exchange(body):
+                case {"result": result} if result is not None:
+                    return result
+                case {"error": {"code": code}} if code in _RATE_LIMITS and (
+                    pause_s := next(pauses_s, 0)
+                ):
+                    await asyncio.sleep(pause_s)
+                case answer:
+                    raise _NoResult("unreachable", f"the Ethereum node says: {answer!s:.300}")
+
+    async def _exchange(self, body: str) -> Any:
         try:
             async with asyncio.timeout(self._timeout_s):
-                posted = await asyncio.wrap_future(self._threads.submit(self._post, body))
-            answer = json.loads(posted)
+                return json.loads(await asyncio.wrap_future(self._threads.submit(self._post, body)))
         except (OSError, HTTPException, ValueError) as error:
             raise Refusal("unreachable", f"the Ethereum node gives no answer: {error!r}") from None
-        if not isinstance(answer, dict) or answer.get("result") is None:
-            raise Refusal("unreachable", f"the Ethereum node says: {answer!s:.300}")
-        return answer["result"]
 
     def _post(self, body: str) -> bytes:
         """It follows no redirect and uses no proxy, as whoever answers is trusted."""
@@ -95,4 +190,7 @@ class EthereumNode:
         with closing(connect(url.netloc, timeout=self._timeout_s)) as connection:
             target = urlunsplit(("", "", url.path or "/", url.query, ""))
             connection.request("POST", target, body, {"content-type": "application/json"})
-            return connection.getresponse().read(_MAX_ANSWER_BYTES)
+            response = connection.getresponse()
+            if response.status == HTTPStatus.TOO_MANY_REQUESTS:
+                return b'{"error": {"code": 429, "message": "too many requests"}}'
+            return response.read(_MAX_ANSWER_BYTES)
