@@ -31,7 +31,7 @@ struct KeyArgs {
 /// Deploy the contract that the committee file names
 ///
 /// Anyone may do this, and gains no power by it. It is safe to run again: it then only checks the
-/// contract against the file.
+/// contract against the file. It returns once the contract is final, in about a quarter of an hour.
 #[derive(clap::Args)]
 struct DeployArgs {
     #[command(flatten)]
@@ -60,7 +60,7 @@ async fn deploy(args: DeployArgs, output: Output) -> Result {
     let (node, contract) = (named.context("the committee file names the stand-in ledger"))
         .advise("assemble one with `larkspur setup committee --chain-id`")?;
     let node = args.account.pay_for(node)?;
-    output.progress("waiting for a block with the contract...");
+    output.progress("waiting for a finalized block with the contract...");
     let is_new = node.deploy().await.advise("correct that, and run this again")?;
     let (address, chain_id) = (contract.address, contract.chain_id);
     let state = if is_new { "now" } else { "already" };

@@ -68,9 +68,13 @@ pub async fn run(mut args: Args, output: Output) -> Result {
     if node.is_some() {
         output.progress("waiting for a finalized block with its slot...");
     }
-    let answer = match args.wait && node.is_none() {
-        true => force_patiently(&client, transaction).await,
-        false => client.force(transaction).await,
+    let answer = match &node {
+        _ if !args.wait => client.force(transaction).await,
+        None => force_patiently(&client, transaction).await,
+        Some(node) => tokio::select! {
+            answer = client.force(transaction) => answer,
+            Ok(never) = node.close_while_forcing(transaction.id()) => match never {},
+        },
     };
     let slot = match answer {
         Ok(Forced::Accepted(receipt)) => {

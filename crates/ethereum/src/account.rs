@@ -1,11 +1,13 @@
 //! An account that pays for gas, and its key file.
 
-use std::{collections::BTreeSet, path::Path, sync::Arc};
+use std::{path::Path, sync::Arc};
 
 use alloy::signers::local::PrivateKeySigner;
 use larkspur_proof::Address;
 use larkspur_store::key_file::{self, KeysError};
 use parking_lot::Mutex;
+
+use crate::sender::Nonces;
 
 /// An Ethereum account. It has no power over the contract, so give it only what it spends on gas.
 /// Clones may send at once. Two processes with one key would replace each other's transactions.
@@ -15,7 +17,7 @@ pub struct Account {
     /// The most that it offers for a unit of gas. Above that, its transactions wait.
     pub max_fee_gwei: u32,
     /// The nonces of the transactions that this process is waiting for.
-    pub(crate) nonces: Arc<Mutex<BTreeSet<u64>>>,
+    pub(crate) nonces: Arc<Mutex<Nonces>>,
 }
 
 impl Account {

@@ -1,14 +1,19 @@
 //! The calls that a user makes and waits for: deploying, forcing and closing.
 
-use std::time::{Duration, SystemTime};
+use std::{
+    convert::Infallible,
+    time::{Duration, SystemTime},
+};
 
 use alloy::{eips::BlockNumberOrTag, providers::Provider, sol_types::SolCall};
-use larkspur_proof::{Position, Round, Transaction};
+use larkspur_proof::{Position, Round, Transaction, TxId};
 use tokio::time::{Instant, sleep};
 
 use crate::{
     Error, Ethereum,
     contract::{self, DEPLOYER, Settlement},
+    node::Block,
+    poster::max_delay_seconds,
     sender::Sender,
 };
 
@@ -16,32 +21,53 @@ use crate::{
 const MAX_OUTAGE: Duration = Duration::from_secs(60);
 
 impl Ethereum {
-    /// Deploys the committee file's contract, and returns once the latest block has it. Says whether
+    /// Deploys the committee file's contract, and returns once a finalized block has it. Says whether
     /// it was missing. Anyone may do this, any number of times.
     pub async fn deploy(&self) -> Result<bool, Error> {
-        let (mut sender, mut was_missing) = (Sender::new(self)?, false);
+        self.deploy_until(BlockNumberOrTag::Finalized).await
+    }
+
+    /// The same for a local chain that is never reorganised. It returns once any block has the contract.
+    pub async fn deploy_locally(&self) -> Result<bool, Error> {
+        self.deploy_until(BlockNumberOrTag::Latest).await
+    }
+
+    async fn deploy_until(&self, tag: BlockNumberOrTag) -> Result<bool, Error> {
+        let (mut sender, mut wait, mut was_missing) = (Sender::new(self)?, Wait::default(), false);
         loop {
-            match self.check().await {
-                Err(Error::NoContract) => was_missing = true,
-                checked => return checked.map(|()| was_missing),
+            let attempt = async {
+                let head = self.block(BlockNumberOrTag::Latest).await?;
+                match self.call(head, Settlement::closedInBlockCall { round: 0 }).await {
+                    Err(Error::NoContract) => {
+                        was_missing = true;
+                        self.offer_deployment(&mut sender, head).await.map(|()| None)
+                    }
+                    deployed_in => {
+                        let deployed_in: u64 = deployed_in?.saturating_to();
+                        self.check().await?;
+                        Ok((deployed_in <= self.block(tag).await?.number).then_some(was_missing))
+                    }
+                }
+            };
+            if let Some(was_missing) = wait.after(attempt.await, self.pause()).await? {
+                return Ok(was_missing);
             }
-            if self.committee.epoch() != 1 {
-                return Err(Error::Setup(
-                    "only the first epoch's committee file can deploy".into(),
-                ));
-            }
-            if self.provider.get_code_at(DEPLOYER).await?.is_empty() {
-                let why =
-                    format!("this chain lacks the deterministic deployment proxy, {DEPLOYER}");
-                return Err(Error::Setup(why));
-            }
-            let head = self.block(BlockNumberOrTag::Latest).await?;
-            let data = contract::deployment(&self.committee, self.contract.round_seconds);
+        }
+    }
+
+    async fn offer_deployment(&self, sender: &mut Sender<'_>, head: Block) -> Result<(), Error> {
+        if self.committee.epoch() != 1 {
+            return Err(Error::Setup("only the first epoch's committee file can deploy".into()));
+        }
+        if self.provider.get_code_at(DEPLOYER).await?.is_empty() {
+            let why = format!("this chain lacks the deterministic deployment proxy, {DEPLOYER}");
+            return Err(Error::Setup(why));
+        }
+        let data = contract::deployment(&self.committee, self.contract.round_seconds);
+        match sender.offer(head, DEPLOYER, data).await {
             // The proxy reverts if the contract has just been deployed.
-            if let Err(error) = sender.offer(head, DEPLOYER, data).await {
-                return self.check().await.map(|()| true).map_err(|_| error);
-            }
-            sleep(self.pause()).await;
+            Err(error) => self.check().await.map_err(|_| error),
+            Ok(_) => Ok(()),
         }
     }
 
@@ -64,48 +90,87 @@ impl Ethereum {
         transaction: &Transaction,
     ) -> Result<Option<Position>, Error> {
         let (head, id) = (self.latest().await?, transaction.id());
-        if self.slot_at(head, id).await?.is_some() {
+        if self.round_forced_in(head, id).await?.is_some() {
+            sender.release();
             return self.slot_at(self.finalized().await?, id).await;
         }
         let call = Settlement::forceCall { data: transaction.bytes().clone().into() };
-        let longest = Duration::from_millis(self.committee.parameters().max_lifetime_ms.into());
-        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        let fits_now = Duration::from_millis(id.expiry_ms()) <= now + longest;
+        let expiry = Duration::from_millis(id.expiry_ms());
         match sender.offer(head, self.address(), call.abi_encode()).await {
-            // The latest block is older than the transaction. The next one will not be.
-            Err(Error::Reverted("LifetimeTooLong")) if fits_now => Ok(None),
+            // The latest block may be older than the transaction. The next one will not be.
+            Err(error @ Error::Reverted("LifetimeTooLong")) => {
+                let limits = self.call(head, Settlement::committeeCall).await?.current.limits;
+                let longest = Duration::from_millis(limits.maxLifetimeMs.into());
+                let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+                if expiry <= now + longest { Ok(None) } else { Err(error) }
+            }
+            // Until a block after its expiry is final, a reorganisation can still give it a slot.
+            Err(error @ Error::Reverted("Expired")) => {
+                sender.release();
+                let at = self.finalized().await?;
+                match self.slot_at(at, id).await? {
+                    None if Duration::from_secs(at.unix_seconds) > expiry => Err(error),
+                    slot => Ok(slot),
+                }
+            }
             sent => sent.map(|_| None),
         }
     }
 
+    /// As of a block that need not be final.
+    async fn round_forced_in(&self, head: Block, id: &TxId) -> Result<Option<Round>, Error> {
+        let slot = self.call(head, Settlement::slotOfCall { hash: id.hash().0.into() }).await?;
+        Ok((slot.round > 0).then_some(Round(slot.round)))
+    }
+
+    /// Runs beside the forcing of a transaction, and closes its round as [`Self::close`] does. A close
+    /// that was sent only once the slot is final would have to wait for finality a second time.
+    pub async fn close_while_forcing(&self, id: &TxId) -> Result<Infallible, Error> {
+        let mut sender = Sender::new(self)?;
+        loop {
+            let attempt = async {
+                let head = self.latest().await?;
+                let Some(round) = self.round_forced_in(head, id).await? else { return Ok(()) };
+                self.offer_close(&mut sender, head, round).await
+            };
+            // The forcing reports the same failures.
+            _ = attempt.await;
+            sleep(self.pause()).await;
+        }
+    }
+
     /// Returns once a finalized block has closed `round`, which must have opened. If no watcher has
-    /// closed it a quarter of a round after it fell due, this pays for that.
+    /// closed it by the end of a watcher's longest delay, this pays for that.
     pub async fn close(&self, round: Round) -> Result<(), Error> {
         let (mut sender, mut wait) = (Sender::new(self)?, Wait::default());
         loop {
-            let attempt = self.try_closing(&mut sender, round).await;
-            if let Some(()) = wait.after(attempt, self.pause()).await? {
+            let attempt = async {
+                self.offer_close(&mut sender, self.latest().await?, round).await?;
+                self.digest_at(self.finalized().await?, round).await
+            };
+            if wait.after(attempt.await, self.pause()).await?.is_some() {
                 return Ok(());
             }
         }
     }
 
-    async fn try_closing(
+    async fn offer_close(
         &self,
         sender: &mut Sender<'_>,
+        head: Block,
         round: Round,
-    ) -> Result<Option<()>, Error> {
-        let head = self.latest().await?;
+    ) -> Result<(), Error> {
         let open = self.call(head, Settlement::openRoundCall).await?;
         let overdue_seconds = head.unix_seconds.saturating_sub(open.dueSeconds.saturating_to());
-        if open.round == round.0 && overdue_seconds > self.round_length().as_secs() / 4 {
-            match sender.offer(head, self.address(), Settlement::closeCall.abi_encode()).await {
-                // The estimate of gas may have seen a later state, in which another has closed the round.
-                Ok(_) | Err(Error::Reverted("NotDue")) => {}
-                Err(error) => return Err(error),
-            }
+        if open.round != round.0 || overdue_seconds <= max_delay_seconds(self) {
+            sender.release();
+            return Ok(());
         }
-        Ok(self.digest_at(self.finalized().await?, round).await?.map(drop))
+        match sender.offer(head, self.address(), Settlement::closeCall.abi_encode()).await {
+            // The estimate of gas may have seen a later state, in which another has closed the round.
+            Ok(_) | Err(Error::Reverted("NotDue")) => Ok(()),
+            Err(error) => Err(error),
+        }
     }
 }
 
@@ -122,7 +187,8 @@ impl Wait {
     ) -> Result<Option<T>, Error> {
         match attempt {
             Ok(None) => self.0 = Some(Instant::now()),
-            Err(Error::Node(_)) if self.0.is_some_and(|at| at.elapsed() < MAX_OUTAGE) => {}
+            Err(Error::Node(_) | Error::NoContract | Error::Rejected { .. })
+                if self.0.is_some_and(|at| at.elapsed() < MAX_OUTAGE) => {}
             outcome => return outcome,
         }
         sleep(pause).await;

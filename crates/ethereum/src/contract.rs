@@ -4,7 +4,7 @@ use std::num::NonZero;
 
 use alloy::{
     primitives::{Address, B256, Bytes, address},
-    sol_types::SolValue,
+    sol_types::{SolCall, SolValue},
 };
 use larkspur_proof::{
     CertifiedHeader, Committee, Contract, Digest, Parameters,
@@ -152,4 +152,17 @@ pub fn posting(certified: &CertifiedHeader, history: &History, path: &Path) -> R
         peaks: history.peaks().iter().rev().map(word).collect(),
         path: path.0.iter().map(word).collect(),
     })
+}
+
+/// The headers before `tip`, if this is the input of a call that has posted it.
+pub fn history_in(input: &[u8], tip: &Tip) -> Option<History> {
+    let closing = || Some(Settlement::postClosingCall::abi_decode(input).ok()?.posting);
+    let post =
+        Settlement::postCall::abi_decode(input).ok().map(|it| it.posting).or_else(closing)?;
+    let mut bytes = tip.height.checked_sub(1)?.to_bytes();
+    bytes.extend(post.peaks.iter().rev().flatten());
+    let history = History::from_bytes(bytes).ok()?;
+    let mut with_tip = history.clone();
+    with_tip.push(&Digest(tip.digest.0));
+    (with_tip.root().0 == tip.root.0).then_some(history)
 }

@@ -31,6 +31,17 @@ pub enum Error {
         /// The node's words.
         why: String,
     },
+    /// The poster's call has been due for a round, and no block has it.
+    #[error(
+        "the post has waited for a whole round, with a base fee of {base_fee_gwei} gwei and a limit \
+         of {max_fee_gwei}"
+    )]
+    Overdue {
+        /// In the latest block.
+        base_fee_gwei: u64,
+        /// The account's limit.
+        max_fee_gwei: u32,
+    },
     /// The poster cannot read its own log.
     #[error("cannot read the log: {0}")]
     Log(String),
@@ -71,7 +82,7 @@ impl From<Error> for Refusal {
             Error::Reverted("Oversized") => Code::Oversized,
             Error::Reverted("BadSignature") => Code::BadSignature,
             Error::Reverted(_) | Error::Setup(_) => Code::Malformed,
-            Error::Log(_) => Code::Internal,
+            Error::Log(_) | Error::Overdue { .. } => Code::Internal,
         };
         Self::new(code, error.to_string())
     }

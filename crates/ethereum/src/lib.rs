@@ -9,6 +9,8 @@ mod backend;
 mod calls;
 mod contract;
 mod error;
+mod events;
+mod fees;
 mod monitor;
 mod node;
 mod poster;

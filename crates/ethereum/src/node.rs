@@ -7,23 +7,31 @@ use alloy::{
     network::TransactionBuilder,
     primitives::{Address, B256},
     providers::{Provider, RootProvider},
-    rpc::{client::RpcClient, types::TransactionRequest},
+    rpc::{client::ClientBuilder, types::TransactionRequest},
     sol_types::SolCall,
-    transports::http::{Http, HttpTransportSettings, reqwest},
+    transports::{
+        RpcError, TransportError,
+        http::{Http, HttpTransportSettings, reqwest},
+        layers::{RetryBackoffLayer, RetryPolicy},
+    },
 };
 use larkspur_archive::Archives;
-use larkspur_proof::{Committee, Contract, Digest, Round};
+use larkspur_proof::{Committee, Contract, Digest, Round, RoundHeader};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
 use crate::{
     Account, Error, check_address,
     contract::{self, Settlement},
+    events::Searches,
 };
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(20);
 /// The events of a full round take about 25 MB as JSON.
 const MAX_ANSWER_BYTES: usize = 64 << 20;
+/// A call that meets a rate limit is repeated this often. The pauses grow by a step, and add up to 7 s.
+const MAX_RETRIES: u32 = 7;
+const RETRY_STEP: Duration = Duration::from_millis(250);
 
 /// One network's contract, as one Ethereum node shows it. Clones share connections.
 #[derive(Clone)]
@@ -35,6 +43,9 @@ pub struct Ethereum {
     pub(crate) archives: Archives,
     /// The digests of the newest final rounds that clients have asked about.
     pub(crate) digests: Arc<Mutex<BTreeMap<Round, Digest>>>,
+    pub(crate) searches: Arc<Mutex<Searches>>,
+    /// The newest round as of the block with this hash, if that took a search.
+    pub(crate) searched_newest: Arc<Mutex<Option<(B256, RoundHeader)>>>,
     compared: Arc<OnceCell<()>>,
 }
 
@@ -53,7 +64,9 @@ impl Ethereum {
         let unused = "this network settles on the stand-in ledger, and needs no Ethereum node";
         let contract = committee.file().ledger.contract().ok_or(Error::Setup(unused.into()))?;
         check_address(&committee)?;
-        let (provider, account) = (RootProvider::new(RpcClient::new(transport(url)?, false)), None);
+        let retries = RetryBackoffLayer::new_with_policy(MAX_RETRIES, 0, u64::MAX, RateLimits);
+        let client = ClientBuilder::default().layer(retries).transport(transport(url)?, false);
+        let (provider, account) = (RootProvider::new(client), None);
         Ok(Self {
             provider,
             committee,
@@ -61,6 +74,8 @@ impl Ethereum {
             account,
             archives: Archives::from_iter([]),
             digests: Arc::default(),
+            searches: Arc::default(),
+            searched_newest: Arc::default(),
             compared: Arc::default(),
         })
     }
@@ -171,6 +186,43 @@ fn transport(url: &str) -> Result<Http<reqwest::Client>, Error> {
     let client = client.map_err(|it| Error::Setup(format!("cannot set up TLS: {it}")))?;
     let settings = HttpTransportSettings::default().with_max_response_size(MAX_ANSWER_BYTES);
     Ok(Http::with_client(client, url).with_settings(settings))
+}
+
+#[derive(Clone, Debug)]
+struct RateLimits;
+
+impl RetryPolicy for RateLimits {
+    fn should_retry(&self, error: &TransportError) -> bool {
+        is_rate_limit(error)
+    }
+
+    fn backoff_hint(&self, _: &TransportError) -> Option<Duration> {
+        None
+    }
+
+    fn backoff_hint_with_retry_count(&self, _: &TransportError, retries: u32) -> Option<Duration> {
+        Some(RETRY_STEP * retries)
+    }
+}
+
+pub(crate) fn is_rate_limit(error: &TransportError) -> bool {
+    /// "Limit exceeded". Providers also give it for a search that is too wide, which no pause mends.
+    const ANY_LIMIT: i64 = -32005;
+    match error {
+        RpcError::ErrorResp(answer) => {
+            let mut answer = answer.clone();
+            answer.code = if answer.code == ANY_LIMIT { 0 } else { answer.code };
+            answer.is_retry_err()
+        }
+        // The layer of retries wraps the last failure.
+        RpcError::Transport(kind) => {
+            match kind.as_custom().and_then(|it| it.source()?.downcast_ref()) {
+                Some(last) => is_rate_limit(last),
+                None => kind.as_http_error().is_some_and(|it| it.is_rate_limit_err()),
+            }
+        }
+        _ => false,
+    }
 }
 
 /// It leaves out the URL, which may hold a credential.

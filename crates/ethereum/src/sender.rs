@@ -4,6 +4,11 @@
 //! for as long as that is still needed. So a transaction that was dropped, outbid, reorganised away or
 //! sent by an earlier run of the process needs no handling of its own.
 
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
 use alloy::{
     consensus::{SignableTransaction, TxEip1559, TxEnvelope},
     eips::{BlockId, Encodable2718},
@@ -12,111 +17,148 @@ use alloy::{
     providers::Provider,
     rpc::types::TransactionRequest,
 };
+use tokio::time::Instant;
 
-use crate::{Account, Error, Ethereum, error::printable, node::Block};
+use crate::{
+    Account, Error, Ethereum,
+    error::printable,
+    fees::{Bid, Market},
+    node::Block,
+};
 
 pub const WEI_PER_GWEI: u128 = 1_000_000_000;
-/// A transaction that is in none of this many blocks is replaced.
-const PATIENCE_BLOCKS: u64 = 3;
 /// Added to each estimate, as a call may also have to close a round by the time that it runs.
 const CLOSE_GAS: u64 = 350_000;
+/// A node that shows only lower blocks for this long, or for a round, has gone back to them.
+const MAX_LAG: Duration = Duration::from_secs(60);
+
+/// What the senders of one account share.
+#[derive(Debug, Default)]
+pub struct Nonces {
+    /// Those of the calls that are being offered.
+    held: BTreeSet<u64>,
+    /// It outlasts a sender, so that a caller who times out and calls again still raises its fees.
+    /// It has only nonces that no block has used.
+    sent: BTreeMap<u64, Sent>,
+}
+
+#[derive(Clone, Debug, Default)]
+struct Sent {
+    bid: Bid,
+    /// The hash of the last transaction that the node took.
+    accepted: Option<B256>,
+    /// Why the node has nothing with this nonce, once it has refused every offer.
+    failure: Option<Error>,
+}
 
 pub struct Sender<'a> {
     node: &'a Ethereum,
     account: &'a Account,
     /// The nonce that it holds among the account's.
     nonce: Option<u64>,
-    /// What the node has, or had, under that nonce.
-    sent: Option<Sent>,
-}
-
-#[derive(Clone, Copy)]
-struct Sent {
-    after_block: u64,
-    fees: Fees,
-    /// The hash of the last transaction that the node took from this sender.
-    accepted: Option<B256>,
-}
-
-/// In wei for each unit of gas.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-struct Fees {
-    most: u128,
-    tip: u128,
-}
-
-impl Fees {
-    /// Nodes replace a transaction only if both of its fees rise by a tenth.
-    fn replacing(self, old: Option<Self>, limit: u128) -> Self {
-        let raised = |fee: u128| fee + fee / 8 + 1;
-        let most = old.map_or(0, |old| raised(old.most)).max(self.most).min(limit);
-        Self { most, tip: old.map_or(0, |old| raised(old.tip)).max(self.tip).min(most) }
-    }
+    /// The number of the highest block, and when the node first showed it.
+    head: (u64, Instant),
 }
 
 impl<'a> Sender<'a> {
     pub fn new(node: &'a Ethereum) -> Result<Self, Error> {
         let missing =
             || Error::Setup("this takes an Ethereum account that pays for the gas".into());
-        Ok(Self {
-            node,
-            account: node.account.as_ref().ok_or_else(missing)?,
-            nonce: None,
-            sent: None,
-        })
+        let account = node.account.as_ref().ok_or_else(missing)?;
+        Ok(Self { node, account, nonce: None, head: (0, Instant::now()) })
     }
 
-    /// Sends a call that is needed as of `head`, unless the last one may yet be included. Says whether
-    /// it did. A call that would revert is not sent.
+    /// Notes the latest block, and says whether to act on it. One from a backend that lags would
+    /// call for what has been done already.
+    pub fn advance_to(&mut self, head: Block) -> bool {
+        let has_gone_back = self.head_age() >= self.node.round_length().min(MAX_LAG);
+        if head.number > self.head.0 || (head.number < self.head.0 && has_gone_back) {
+            self.head = (head.number, Instant::now());
+        }
+        head.number == self.head.0
+    }
+
+    pub fn head_age(&self) -> Duration {
+        self.head.1.elapsed()
+    }
+
+    /// Sends a call that is needed as of `head`, unless the last one may yet be included, or gas costs
+    /// more than the account's limit. Says whether it did. A call that would revert is not sent.
     pub async fn offer(&mut self, head: Block, to: Address, data: Vec<u8>) -> Result<bool, Error> {
-        let (provider, from) = (&self.node.provider, self.account.signer.address());
-        let at = BlockId::hash(head.hash);
-        let nonce = self.take_nonce(provider.get_transaction_count(from).block_id(at).await?);
-        let waited = |sent: Sent| head.number.checked_sub(sent.after_block);
-        if self.sent.and_then(waited).is_some_and(|blocks| blocks < PATIENCE_BLOCKS) {
+        if !self.advance_to(head) {
             return Ok(false);
         }
-        let call =
-            TransactionRequest::default().with_from(from).with_to(to).with_input(data.clone());
+        let (provider, from) = (&self.node.provider, self.account.signer.address());
+        let at = BlockId::hash(head.hash);
+        let (nonce, mut sent) =
+            self.take_nonce(provider.get_transaction_count(from).block_id(at).await?);
+        let before = sent.accepted;
+        if sent.bid.is_due(head.number) {
+            let (chain_id, to, input) =
+                (self.node.contract.chain_id.get().into(), to.into(), data.into());
+            let transaction = TxEip1559 { chain_id, nonce, to, input, ..TxEip1559::default() };
+            self.bid(head, transaction, &mut sent).await?;
+            self.account.nonces.lock().sent.insert(nonce, sent.clone());
+        }
+        sent.failure.map_or(Ok(sent.accepted != before), Err)
+    }
+
+    /// Gives the transaction its gas and its fees, sends it, and notes the node's answer in `sent`.
+    async fn bid(
+        &self,
+        head: Block,
+        mut transaction: TxEip1559,
+        sent: &mut Sent,
+    ) -> Result<(), Error> {
+        let (provider, from) = (&self.node.provider, self.account.signer.address());
+        let call = TransactionRequest::default().with_from(from).with_kind(transaction.to);
+        let call = call.with_input(transaction.input.clone());
         // The standard lets this call name its block only by number.
         let gas = provider.estimate_gas(call).block(BlockId::number(head.number)).await?;
-        let tip = provider.get_max_priority_fee_per_gas().await?;
-        // The base fee takes six full blocks to double.
-        let going = Fees { most: tip.saturating_add(2 * u128::from(head.base_fee_wei)), tip };
+        transaction.gas_limit = gas.saturating_add(CLOSE_GAS);
+        let balance: u128 = provider.get_balance(from).await?.saturating_to();
         let limit = u128::from(self.account.max_fee_gwei) * WEI_PER_GWEI;
-        let fees = going.replacing(self.sent.map(|sent| sent.fees), limit);
-        let mut transaction = TxEip1559 {
-            chain_id: self.node.contract.chain_id.get().into(),
-            nonce,
-            gas_limit: gas.saturating_add(CLOSE_GAS),
-            max_fee_per_gas: fees.most,
-            max_priority_fee_per_gas: fees.tip,
-            to: to.into(),
-            input: data.into(),
-            ..TxEip1559::default()
+        let market = Market {
+            base_fee: head.base_fee_wei.into(),
+            tip: provider.get_max_priority_fee_per_gas().await?,
+            ceiling: limit.min(balance / u128::from(transaction.gas_limit)),
+            is_nonce_taken: self.is_taken(transaction.nonce, sent.accepted).await?,
         };
+        let rejected = |why| Error::Rejected { account: self.account.address(), why };
+        sent.failure.take_if(|_| market.is_nonce_taken);
+        let Some(fees) = sent.bid.next(market) else {
+            if market.ceiling == limit || market.is_nonce_taken {
+                return Ok(());
+            }
+            let (gas, fee) = (transaction.gas_limit, market.going_fee());
+            return Err(rejected(format!("its {balance} wei do not cover {gas} gas at {fee} wei")));
+        };
+        (transaction.max_fee_per_gas, transaction.max_priority_fee_per_gas) = (fees.cap, fees.tip);
         let signature = self.account.signer.sign_transaction_sync(&mut transaction);
         let signature = signature.map_err(|error| Error::Setup(error.to_string()))?;
         let signed = TxEnvelope::from(transaction.into_signed(signature)).encoded_2718();
-        let answer = provider.send_raw_transaction(&signed).await.map(|it| *it.tx_hash());
-        if let Err(error) = answer.as_ref() {
-            let Some(refusal) = error.as_error_resp() else { return Ok(answer.map(|_| false)?) };
-            if !self.is_taken(nonce).await? {
-                let (account, why) = (self.account.address(), printable(&refusal.message));
-                return Err(Error::Rejected { account, why });
+        match provider.send_raw_transaction(&signed).await {
+            Ok(pending) => {
+                sent.bid.note_accepted(fees, head.number);
+                (sent.accepted, sent.failure) = (Some(*pending.tx_hash()), None);
+            }
+            Err(error) => {
+                let Some(refusal) = error.as_error_resp() else { return Err(error.into()) };
+                sent.bid.note_refused(market, head.number);
+                if !market.is_nonce_taken && !sent.bid.is_due(head.number) {
+                    sent.failure = Some(rejected(printable(&refusal.message)));
+                }
             }
         }
-        let accepted = answer.as_ref().ok().copied().or(self.sent.and_then(|sent| sent.accepted));
-        self.sent = Some(Sent { after_block: head.number, fees, accepted });
-        Ok(answer.is_ok())
+        Ok(())
     }
 
     /// Whether the node has a transaction of this account with this nonce, in a block or waiting. Its
     /// refusal does not say: JSON-RPC has no code for that, and each kind of node has its own words.
-    async fn is_taken(&self, nonce: u64) -> Result<bool, Error> {
+    async fn is_taken(&self, nonce: u64, accepted: Option<B256>) -> Result<bool, Error> {
         let (provider, from) = (&self.node.provider, self.account.signer.address());
-        // The count leaves out one that waits for an earlier nonce, or for a lower base fee.
-        if let Some(hash) = self.sent.and_then(|sent| sent.accepted)
+        // The count may leave out one that waits for an earlier nonce, or for a lower base fee.
+        if let Some(hash) = accepted
             && provider.get_transaction_by_hash(hash).await?.is_some()
         {
             return Ok(true);
@@ -124,36 +166,24 @@ impl<'a> Sender<'a> {
         Ok(provider.get_transaction_count(from).pending().await? > nonce)
     }
 
+    /// Gives up its nonce while its call is not needed, or the account's later calls would wait for it.
+    pub fn release(&mut self) {
+        self.nonce.take().map(|own| self.account.nonces.lock().held.remove(&own));
+    }
+
     /// The lowest from `next` on that no other call holds. So a gap that one leaves is soon filled.
-    fn take_nonce(&mut self, next: u64) -> u64 {
-        let mut held = self.account.nonces.lock();
+    fn take_nonce(&mut self, next: u64) -> (u64, Sent) {
+        let Nonces { held, sent } = &mut *self.account.nonces.lock();
         self.nonce.map(|own| held.remove(&own));
         let nonce = (next..u64::MAX).find(|nonce| !held.contains(nonce)).unwrap_or(next);
-        held.insert(nonce);
-        if self.nonce.replace(nonce) != Some(nonce) {
-            self.sent = None;
-        }
-        nonce
+        held.insert(*self.nonce.insert(nonce));
+        *sent = sent.split_off(&next);
+        (nonce, sent.get(&nonce).cloned().unwrap_or_default())
     }
 }
 
 impl Drop for Sender<'_> {
     fn drop(&mut self) {
-        self.nonce.map(|own| self.account.nonces.lock().remove(&own));
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_replacement_raises_both_fees_by_a_tenth_or_to_the_going_ones_but_never_past_the_limit() {
-        let fees = |most, tip| Fees { most, tip };
-        let old = Some(fees(800, 8));
-        assert_eq!(fees(500, 2).replacing(None, 1_000), fees(500, 2));
-        assert_eq!(fees(500, 2).replacing(old, 1_000), fees(901, 10));
-        assert_eq!(fees(950, 20).replacing(old, 1_000), fees(950, 20));
-        assert_eq!(fees(u128::MAX, u128::MAX).replacing(old, 1_000), fees(1_000, 1_000));
+        self.release();
     }
 }

@@ -96,12 +96,23 @@ impl Unsettled {
             if checkpoint.history().count() != settled.0 - 1 {
                 return Err(unusable("a checkpoint has the history of another height"));
             }
-            self.before = checkpoint.history().clone();
-            (self.digests, self.newest) = (vec![batch.header().digest()], None);
-            self.ahead.clear();
+            self.resume(checkpoint.history().clone(), batch.header().digest());
         }
         self.settled = settled;
         Ok(())
+    }
+
+    /// Whether it needs the history before `settled`, and the log begins just after the batch that has it.
+    pub fn has_just_pruned(&self, settled: &Tip) -> bool {
+        settled.height > 0
+            && !(self.settled..=self.last()).contains(&Height(settled.height))
+            && self.log.heights().is_some_and(|kept| kept.start().0 - 1 == settled.height)
+    }
+
+    /// Begins again at the settled header that has this digest, and follows those of `before`.
+    pub fn resume(&mut self, before: History, digest: Digest) {
+        let (settled, digests) = (Height(before.count() + 1), vec![digest]);
+        *self = Self { settled, before, digests, ..Self::new(self.log.clone()) };
     }
 
     /// The call that posts what [`Self::newest_after`] has just returned.
@@ -129,7 +140,7 @@ impl Unsettled {
     }
 }
 
-fn missing(height: Height) -> Error {
+pub fn missing(height: Height) -> Error {
     Error::Log(format!("it lacks batch {height}"))
 }
 

@@ -1,4 +1,5 @@
-//! What has gone wrong, with its proof on disk. An alarm stays until its files are moved away.
+//! What has gone wrong, with its proof on disk. An alarm stays until its files are moved away,
+//! unless it rests on an Ethereum node's word, and the node takes that back.
 
 use std::{
     fs,
@@ -40,6 +41,7 @@ pub struct Alarms {
     unsaved: Mutex<Vec<(String, Vec<u8>)>>,
     /// The ledger has settled this chain's closing header of every earlier epoch.
     oldest_open_epoch: AtomicU64,
+    withdrawals: watch::Sender<()>,
     /// Every conflict seen since the start, including repeats.
     pub seen: Counter,
 }
@@ -59,8 +61,15 @@ impl Alarms {
             }));
         }
         raised.iter().for_each(log);
-        let (unsaved, oldest_open_epoch, seen) = Default::default();
-        Ok(Self { dir, raised: watch::Sender::new(raised), unsaved, oldest_open_epoch, seen })
+        let (unsaved, oldest_open_epoch, withdrawals, seen) = Default::default();
+        Ok(Self {
+            dir,
+            raised: watch::Sender::new(raised),
+            unsaved,
+            oldest_open_epoch,
+            withdrawals,
+            seen,
+        })
     }
 
     /// A file that an alarm lists.
@@ -114,6 +123,37 @@ impl Alarms {
 
     pub fn all(&self) -> Vec<Alarm> {
         self.raised.borrow().clone()
+    }
+
+    /// Ends an alarm, and moves its files to `withdrawn`, where those of a later one may replace them.
+    pub fn withdraw(&self, alarm: &Alarm) -> Result<(), Error> {
+        let mut unsaved = self.unsaved.lock();
+        self.write(&mut unsaved)?;
+        let aside = self.dir.join("withdrawn");
+        fs::create_dir_all(&aside).map_err(|error| Error::File(aside.clone(), error))?;
+        // The alarm's own file goes first, so that a crash leaves no alarm without its proof.
+        let own = alarm.files.first().map(|name| PathBuf::from(name).with_extension("json"));
+        for name in own.into_iter().chain(alarm.files.iter().map(PathBuf::from)) {
+            let path = self.dir.join(&name);
+            if path.exists() {
+                fs::rename(&path, aside.join(name)).map_err(|error| Error::File(path, error))?;
+            }
+        }
+        self.withdrawals.send_replace(());
+        self.raised.send_modify(|raised| raised.retain(|it| it != alarm));
+        Ok(())
+    }
+
+    /// Runs a task that reads rounds, and begins it again after each withdrawal, as it may hold a false one.
+    pub async fn restarting<F: Future>(&self, task: impl Fn() -> F) -> F::Output {
+        let mut withdrawals = self.withdrawals.subscribe();
+        loop {
+            tokio::select! {
+                biased;
+                _ = withdrawals.changed() => {}
+                output = task() => return output,
+            }
+        }
     }
 
     /// For members that signed both sides of a conflict.

@@ -104,6 +104,7 @@ impl Follower {
             chain::follow(&shared, writer, ids, validator).boxed(),
             shared.poll_ledger().boxed(),
             shared.check_absorbed_rounds().boxed(),
+            shared.withdraw_retracted_alarms().boxed(),
             shared.release_held().boxed(),
             shared.examine_held().boxed(),
             serve.then(|()| future::pending()).boxed(),
@@ -112,21 +113,30 @@ impl Follower {
             tasks.push(archiving::run(shared.clone(), archiving.clone()).boxed());
         }
         if shared.config.role == Role::Watcher {
-            let (log, role) = (shared.reader.clone(), larkspur_base::Role::NonMember);
-            let (poster, mut alarms) =
-                (shared.ledger.run_poster(log, role), shared.alarms.subscribe());
-            // The stand-in refuses a log that breaks a rule. A contract cannot tell (U4).
-            // Either side of a fork may be posted: that is how the ledger comes to decide it.
-            let is_own_fault = |alarm: &Alarm| alarm.fork_in_epoch.is_none();
-            let has_contract = shared.config.committee.file().ledger.contract().is_some();
-            tasks.push(Box::pin(async move {
-                tokio::select! {
-                    never = poster => match never {},
-                    _ = alarms.wait_for(|alarms| has_contract && alarms.iter().any(is_own_fault)) => {}
-                }
-                future::pending().await
-            }));
+            tasks.push(shared.post().map(Ok).boxed());
         }
         future::select_all(tasks).await.0
+    }
+}
+
+impl Shared {
+    /// The stand-in refuses a log that breaks a rule. A contract cannot tell, so an alarm stops the
+    /// posts (U4). Either side of a fork may be posted: that is how the ledger comes to decide it.
+    async fn post(&self) -> Infallible {
+        let has_contract = self.config.committee.file().ledger.contract().is_some();
+        let must_stop = |alarms: &Vec<Alarm>| {
+            has_contract && alarms.iter().any(|it| it.fork_in_epoch.is_none())
+        };
+        let mut alarms = self.alarms.subscribe();
+        loop {
+            // These fail only without a sender, and `self` has that.
+            _ = alarms.wait_for(|alarms| !must_stop(alarms)).await;
+            let poster =
+                self.ledger.run_poster(self.reader.clone(), larkspur_base::Role::NonMember);
+            tokio::select! {
+                never = poster => match never {},
+                _ = alarms.wait_for(must_stop) => {}
+            }
+        }
     }
 }

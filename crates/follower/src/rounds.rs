@@ -2,6 +2,7 @@
 //! at fault, so its alarm names nobody, and keeps both sides.
 
 mod custody;
+mod retractions;
 
 use std::{
     convert::Infallible,
@@ -14,7 +15,7 @@ use larkspur_chain::slots;
 use larkspur_proof::{Batch, CertifiedHeader, FinalRound, Height, Inbox, Round, codec::Codec};
 use tokio::{sync::watch, time::sleep};
 
-use crate::{claims::Finding, error::Error, shared::Shared};
+use crate::{claims::Finding, config::Role, error::Error, shared::Shared};
 
 impl Shared {
     /// Checks the newest settlement at once, which needs nothing of the committee.
@@ -51,7 +52,7 @@ impl Shared {
         tokio::select! {
             biased;
             never = self.prune(&unneeded) => Ok(never),
-            failed = self.check_each_round(&unneeded) => failed,
+            failed = self.alarms.restarting(|| self.check_each_round(&unneeded)) => failed,
         }
     }
 
@@ -81,8 +82,11 @@ impl Shared {
             // After an alarm, what the ledger has settled may not be this chain.
             if !self.alarms.cast_doubt() {
                 let before_log_time_ms = self.retained_from_ms(&self.tip.borrow());
+                // A post to the contract is made from the last settled batch's checkpoint (U4).
+                let keeps_last =
+                    self.config.role == Role::Watcher && self.config.ethereum.is_some();
                 unneeded.send_replace(Unneeded {
-                    settled,
+                    settled: Height(settled.0.saturating_sub(keeps_last.into())),
                     before_log_time_ms,
                     before_expiry_ms: closed_ms,
                 });

@@ -181,7 +181,12 @@ impl Cluster {
         let client = Account::generate(&self.layout.ethereum_key()).map_err(failed)?;
         tokio::try_join!(anvil.fund(poster.address(), ETHER), anvil.fund(client.address(), ETHER))?;
         let node = Ethereum::new(&anvil.url(), self.committee.clone()).map_err(failed)?;
-        self.ethereum.insert(node.paying_from(client)).deploy().await.map(drop).map_err(failed)
+        self.ethereum
+            .insert(node.paying_from(client))
+            .deploy_locally()
+            .await
+            .map(drop)
+            .map_err(failed)
     }
 
     fn lay_out(options: &Options) -> Result<Self, Error> {

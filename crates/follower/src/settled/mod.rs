@@ -65,7 +65,7 @@ pub async fn run(
         Arc::new(Settled { shared, rounds, archives, newest, freshness, indexed_from_ms });
     let serve = server.serve(listener, api::router(&settled), future::pending());
     tokio::select! {
-        failed = settled.keep_rounds() => failed,
+        failed = settled.shared.alarms.restarting(|| settled.keep_rounds()) => failed,
         never = settled.compare_with_ledger() => match never {},
         never = serve.then(|()| future::pending()) => never,
     }

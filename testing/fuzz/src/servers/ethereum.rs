@@ -40,6 +40,10 @@ pub const ETHEREUM_NODE: Target = Target {
     run: |input| {
         *INPUT.lock() = input.to_vec();
         let ((runtime, node), genuine) = (&*NODE, round());
+        // An account remembers what it has sent, and this chain makes no block.
+        let dir = tempfile::tempdir().expect("there is a temporary directory");
+        let account = Account::generate(&dir.path().join("key")).expect("it is writable");
+        let node = node.clone().paying_from(account);
         runtime.block_on(async {
             let inbox = node.inbox(Round(1)).await.ok().flatten();
             assert!(inbox.as_ref().is_none_or(|inbox| *inbox == genuine));
@@ -66,9 +70,7 @@ static NODE: LazyLock<(Runtime, Ethereum)> = LazyLock::new(|| {
     runtime.spawn(axum::serve(listener, Router::new().fallback(answer)).into_future());
     // A later epoch's file may name any address.
     let committee = SAMPLE.fixture.on_chain().successor(0..4, |_| ()).committee;
-    let dir = tempfile::tempdir().expect("there is a temporary directory");
-    let account = Account::generate(&dir.path().join("key")).expect("it is writable");
-    let node = Ethereum::new(&url, committee).expect("the URL is good").paying_from(account);
+    let node = Ethereum::new(&url, committee).expect("the URL is good");
     (runtime, node)
 });
 
@@ -102,6 +104,8 @@ static TRUTH: LazyLock<Vec<(&str, Vec<u8>)>> = LazyLock::new(|| {
         (SLOT_OF, (1_u64, 0_u32).abi_encode_params()),
         (CLOSED, encoded),
         (FORCED, forced_event(0)),
+        // Less than the limit on fees takes, so that dear gas ends a call instead of making it wait.
+        ("eth_getBalance", number(1 << 50)),
     ]
 });
 

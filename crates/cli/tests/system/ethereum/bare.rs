@@ -25,9 +25,13 @@ pub struct Bare {
 
 impl Bare {
     pub async fn deploy() -> Self {
+        Self::with_rounds_of(NonZero::<u32>::MIN).await
+    }
+
+    pub async fn with_rounds_of(seconds: NonZero<u32>) -> Self {
         let (dir, first) = (tempfile::tempdir().unwrap(), Fixture::new(4));
         let chain = Anvil::start(ANVIL.as_ref(), 0, Duration::from_secs(1), dir.path());
-        let contract = contract_for(&first.committee, Anvil::CHAIN_ID, NonZero::<u32>::MIN);
+        let contract = contract_for(&first.committee, Anvil::CHAIN_ID, seconds);
         let (chain, first) = (chain.await.unwrap(), first.with_contract(contract));
         let account = Account::generate(&dir.path().join("gas.key")).unwrap();
         chain.fund(account.address(), 1).await.unwrap();

@@ -1,6 +1,6 @@
 //! Faults of the chain, its nodes and the posters, under load. None may move a pre-confirmation.
 
-use std::{process::Stdio, time::Duration};
+use std::{path::Path, process::Stdio, time::Duration};
 
 use larkspur_client::{Code, Error, EthereumNode, Inclusion, Key, MemberStatus, Route};
 use larkspur_ethereum::{Account, Ethereum};
@@ -292,6 +292,16 @@ async fn one_node_that_is_down_holds_up_nothing_and_stalled_finality_holds_up_on
     stage.finish().await;
 }
 
+/// Another chain with the same id and contract, for a node that lies.
+pub async fn false_chain(stage: &Stage, logs: &Path) -> (Anvil, Ethereum) {
+    let other = Anvil::start(ANVIL.as_ref(), 0, Duration::from_secs(1), logs).await.unwrap();
+    other.fund(forcer(stage).address(), 1).await.unwrap();
+    let forged = Ethereum::new(&other.url(), stage.cluster.committee().clone()).unwrap();
+    let forged = forged.paying_from(forcer(stage));
+    forged.deploy().await.unwrap();
+    (other, forged)
+}
+
 #[tokio::test]
 async fn a_member_whose_node_lies_fools_no_client_and_stops_serving_until_its_node_is_honest() {
     let mut stage = Stage::start(on_ethereum(1)).await;
@@ -306,12 +316,8 @@ async fn a_member_whose_node_lies_fools_no_client_and_stops_serving_until_its_no
     // True rounds stop, so that false ones can overtake them.
     stage.cluster.kill_ledger().await;
 
-    let (logs, account) = (tempfile::tempdir().unwrap(), forcer(&stage));
-    let other = Anvil::start(ANVIL.as_ref(), 0, Duration::from_secs(1), logs.path()).await.unwrap();
-    other.fund(account.address(), 1).await.unwrap();
-    let forged = Ethereum::new(&other.url(), stage.cluster.committee().clone()).unwrap();
-    let forged = forged.paying_from(account);
-    forged.deploy().await.unwrap();
+    let logs = tempfile::tempdir().unwrap();
+    let (other, forged) = false_chain(&stage, logs.path()).await;
     within("a false round closes", forged.close(Round(1))).await.unwrap();
     nodes[3].show(&other);
     until("a client refuses the member's false round", async || {

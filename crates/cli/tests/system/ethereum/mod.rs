@@ -10,6 +10,7 @@ mod faults;
 mod known_issues;
 mod node;
 mod posting;
+mod providers;
 
 use std::time::Duration;
 

@@ -2,8 +2,8 @@
 
 use std::{fs, process::Stdio, sync::Arc, time::SystemTime};
 
-use larkspur_client::EthereumNode;
-use larkspur_ethereum::Ethereum;
+use larkspur_client::{EthereumNode, Key};
+use larkspur_ethereum::{Account, Ethereum};
 use larkspur_member::Keys;
 use larkspur_proof::{
     Batch, CertifiedHeader, Digest, Header, Preconfirmation, Round, Voucher,
@@ -11,6 +11,7 @@ use larkspur_proof::{
     fixtures::Fixture,
     merkle::{Tree, header_leaf},
 };
+use larkspur_provider::{GWEI, Pool};
 use serde_json::{Value, json};
 use tokio::{
     io::{AsyncBufReadExt, BufReader},
@@ -19,7 +20,7 @@ use tokio::{
 
 use super::{
     bare::Bare,
-    faults::{chain, final_round, settle_a_payment},
+    faults::{chain, false_chain, final_round, settle_a_payment},
     node::{Node, http, quantity},
     on_ethereum,
 };
@@ -184,4 +185,83 @@ async fn a_watcher_whose_own_log_broke_a_rule_posts_nothing() {
     })
     .await;
     assert_eq!(node.sent_transactions(), 0);
+}
+
+#[tokio::test]
+async fn a_post_that_has_waited_for_a_round_is_reported_and_lands_once_gas_is_cheap() {
+    let mut stage = Stage::start(on_ethereum(1)).await;
+    let (node, key) = (Node::of(chain(&stage)).await, stage.cluster.layout().ledger_key());
+    let account = Account::load(&key).unwrap().address().to_string();
+    node.faults().pool = Some(Pool { account, base_fee: 500 * GWEI, ..Pool::default() });
+    node.faults().lag_blocks = 4;
+    let (_watcher, url) = replace_watcher(&mut stage, &node.url).await;
+    let address = url["http://".len()..].parse().unwrap();
+    let is_failing = async || metric(address, "larkspur_watcher_poster_failing").await;
+    // The alert takes a failure that lasts.
+    let mut healthy_at = 0;
+    until("it has failed in twenty polls running", async || {
+        if is_failing().await != Some(1) {
+            healthy_at = node.heads();
+        }
+        node.heads() > healthy_at + 20
+    })
+    .await;
+    node.pool().base_fee = GWEI;
+    settle_a_payment(&stage).await;
+    assert!(node.pool().paid[0] <= 4 * GWEI);
+    until("it no longer fails", async || is_failing().await == Some(0)).await;
+}
+
+#[tokio::test]
+async fn a_watcher_whose_node_has_lied_posts_and_proves_again_once_its_node_is_honest() {
+    let mut stage = Stage::start(on_ethereum(1)).await;
+    let node = Node::of(chain(&stage)).await;
+    let (_watcher, url) = replace_watcher(&mut stage, &node.url).await;
+    let address = url["http://".len()..].parse().unwrap();
+    let alarms = async || metric(address, "larkspur_watcher_alarms").await;
+    settle_a_payment(&stage).await;
+
+    let logs = tempfile::tempdir().unwrap();
+    let (other, forged) = false_chain(&stage, logs.path()).await;
+    node.show(&other);
+    let mut round = Round(0);
+    until("the watcher raises an alarm", async || {
+        round = round.next();
+        forged.close(round).await.unwrap();
+        // It compares a round with the log once that has absorbed the true one.
+        stage.cluster.ethereum().unwrap().close(round).await.unwrap();
+        alarms().await > Some(0)
+    })
+    .await;
+    let asked = node.calls();
+    until("it has asked again and again", async || node.calls() > asked + 50).await;
+    let withdrawn = stage.cluster.layout().dir().join("other/alarms/withdrawn/001.json");
+    assert!(alarms().await > Some(0) && !withdrawn.exists());
+
+    node.show(chain(&stage));
+    until("the alarm is withdrawn", async || alarms().await == Some(0)).await;
+    let paid = Key::Id(stage.till.confirm(1).await[0].id);
+    until("it proves a new payment", async || {
+        stage.client.ledger_inclusion(paid).await.is_ok_and(|proof| proof.is_some())
+    })
+    .await;
+    assert!(withdrawn.exists());
+}
+
+#[tokio::test]
+async fn with_no_watcher_force_closes_its_round_without_waiting_for_finality() {
+    let mut stage = Stage::start(on_ethereum(1)).await;
+    stage.cluster.kill_ledger().await;
+    let node = Node::of(chain(&stage)).await;
+    node.stop_finalizing(chain(&stage)).await;
+    let force =
+        format!("force exit --wait --ethereum-key ethereum.key --ethereum-url {}", node.url);
+    let is_closed = async || {
+        let newest = stage.cluster.ethereum().unwrap().newest().await.unwrap();
+        newest.is_some_and(|round| round.forced == 1)
+    };
+    tokio::select! {
+        ended = larkspur(stage.cluster.layout().dir(), &force) => panic!("{ended:?}"),
+        () = until("its round has closed", is_closed) => {}
+    }
 }

@@ -1,15 +1,8 @@
 //! Open bugs of forcing, posting and the named follower. `docs/known-issues.md` describes each.
 
-mod providers;
+use std::{process::Stdio, sync::Arc, time::Duration};
 
-use std::{
-    process::Stdio,
-    sync::Arc,
-    time::{Duration, SystemTime},
-};
-
-use larkspur_api::{Code, ledger_client, v1};
-use larkspur_chain::ChainState;
+use larkspur_api::{ledger_client, v1};
 use larkspur_client::{Client, EthereumNode, Fate, Key};
 use larkspur_ethereum::Ethereum;
 use larkspur_follower::{Config, Follower};
@@ -18,7 +11,7 @@ use larkspur_harness::{
     faults::{Action, Target},
     layout::Setting,
 };
-use larkspur_proof::{Committee, Tc, Transaction, TransactionDraft, Via, codec::Codec};
+use larkspur_proof::{Committee, TransactionDraft, Via};
 use tokio::{net::TcpListener, process::Command, time::timeout};
 
 use super::{
@@ -26,36 +19,12 @@ use super::{
     faults::{chain, settle_a_payment},
     node::Node,
     on_ethereum,
+    providers::living,
 };
 use crate::{
     known_issues::PATIENCE,
     stage::{BINARY, Stage, until, within},
 };
-
-fn living(bare: &Bare, lifetime_ms: u32) -> Transaction {
-    let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
-    bare.first.transaction(0, now_ms + u64::from(lifetime_ms))
-}
-
-#[tokio::test]
-#[should_panic(expected = "a lifetime within the limit is called too long")]
-async fn known_issue_forcing_refuses_a_lifetime_that_a_plan_has_allowed() {
-    let bare @ Bare { chain, first, account, .. } = &Bare::deploy().await;
-    let limit_ms = first.committee.parameters().max_lifetime_ms;
-    let second = first.successor(0..4, |file| file.parameters.max_lifetime_ms = 3 * limit_ms);
-    let mut log = first.log();
-    bare.post([log.close(1, &second)], log.history.root()).await;
-
-    // So the contract answers at a latest block that is older than a transaction of the greatest lifetime.
-    let node = Node::of(chain).await;
-    node.revert_next_estimate("LifetimeTooLong()");
-    let user = Ethereum::new(&node.url, first.committee.clone()).unwrap();
-    let user = user.paying_from(account.clone());
-    let forced = within("it is forced", user.force(living(bare, 2 * limit_ms))).await;
-    let is_false = forced.as_ref().is_err_and(|it| it.code == Code::LifetimeTooLong);
-    assert!(!is_false, "a lifetime within the limit is called too long");
-    forced.unwrap();
-}
 
 /// A watcher posts the last batch of a committee that falls silent before the follower has that.
 #[tokio::test]
@@ -123,22 +92,6 @@ async fn known_issue_the_named_follower_that_misses_a_change_never_finds_the_com
     until("the follower answers", async || epoch().await.is_some()).await;
     let finds = until("a new client finds the committee", async || epoch().await == Some(2));
     timeout(PATIENCE, finds).await.expect("it never finds the new committee");
-}
-
-/// Each call of `post` is a new run of a watcher, with those batches in its log.
-#[tokio::test]
-#[should_panic(expected = "it never posts again")]
-async fn known_issue_a_restarted_watcher_that_has_pruned_the_settled_batch_posts_nothing() {
-    let bare = Bare::deploy().await;
-    let (mut log, state) = (bare.first.log(), ChainState::genesis(&bare.first.committee));
-    let [first, second, third] = [1, 2, 3].map(|log_time_ms| {
-        let rest = [0_u32.to_bytes(), log.history.to_bytes(), 0_u64.to_bytes()].concat();
-        log.checkpoint = [None::<Tc>.to_bytes(), state.to_bytes(), rest].concat().into();
-        (log.append(log_time_ms, Vec::new()), log.history.root())
-    });
-    bare.post([first.0.clone()], first.1).await;
-    bare.post([first.0, second.0], second.1).await;
-    timeout(PATIENCE, bare.post([third.0], third.1)).await.expect("it never posts again");
 }
 
 #[tokio::test]
