@@ -24,8 +24,8 @@ Fault = Callable[[Disk, Random], list[str]]
 DATA, MIRROR = 0, 1
 # A missing copy must be noticed within a minute, and these logs are short.
 REPAIR_SECONDS = 60
-# Within the first record of the ledger's file `headers`.
-FIRST_HEADER_BYTE = 40
+# Within the first record of the ledger's file `rounds`.
+FIRST_ROUND_BYTE = 40
 
 
 def spare(_disk: Disk, _random: Random) -> list[str]:
@@ -178,7 +178,7 @@ class MirrorEpisodes(Episodes):
         c, side = self.c, self.random.choice([DATA, MIRROR])
         replaced, staying = c.ledger.disks[side], c.ledger.disks[1 - side]
         c.kill([c.ledger])
-        flip_bit(staying.data / "headers", FIRST_HEADER_BYTE)
+        flip_bit(staying.data / "rounds", FIRST_ROUND_BYTE)
         staying.sync()
         replaced.displace()
         replaced.wipe()
@@ -186,5 +186,5 @@ class MirrorEpisodes(Episodes):
         c.restart([c.ledger])
         c.wait_ready([c.ledger], 60)
         if c.ledger.refused_disks == refusals:
-            self.failures.append("the ledger gave up the last copy of a header")
+            self.failures.append("the ledger gave up the last copy of a round")
         self._await_both_copies()

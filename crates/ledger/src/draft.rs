@@ -6,14 +6,45 @@ use larkspur_proof::{
 };
 
 const DOMAIN: Domain = Domain::new("larkspur/ledger-draft/v1");
+const START_DOMAIN: Domain = Domain::new("larkspur/ledger-start/v1");
+
+/// Orders the ledger's starts without a clock or a disk, as a ballot number does in Paxos (G22i).
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct StartNumber {
+    pub(crate) number: u64,
+    /// Random. It tells apart two starts that have proposed the same number.
+    pub(crate) start: u64,
+    signature: Signature,
+}
+
+codec_of_fields!(StartNumber { number, start, signature });
+
+impl StartNumber {
+    pub(crate) fn sign(network: NetworkId, (number, start): (u64, u64), key: &SecretKey) -> Self {
+        let unsigned = Self { number, start, signature: Signature([0; 64]) };
+        Self { signature: key.sign(START_DOMAIN, &unsigned.message(network)), ..unsigned }
+    }
+
+    pub(crate) fn verify(&self, committee: &Committee) -> Result<(), Error> {
+        let (message, key) = (self.message(committee.network()), committee.file().ledger.key());
+        let good = key.is_some_and(|key| key.verify(START_DOMAIN, &message, &self.signature));
+        if good { Ok(()) } else { Err(Error::BadSignature("start number")) }
+    }
+
+    fn message(&self, network: NetworkId) -> Vec<u8> {
+        [&network.0[..], &self.number.to_bytes(), &self.start.to_bytes()].concat()
+    }
+}
 
 /// The rounds and slots that the ledger has written and not released. It promises nothing, and no proof
 /// can be made of it. Its signature lets an old copy of the ledger take it back from anyone (G22f).
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Draft {
-    /// When the process that signed it began to sign drafts, in Unix nanoseconds. Of two rivals, only the later one
-    /// can have been released.
+    /// When the process that signed it began to sign drafts, in Unix nanoseconds. It names that start.
     pub(crate) started_ns: u64,
+    /// A [`StartNumber`] that a quorum had synced, or 0. Of two rivals, only the one of the higher rank
+    /// can have been released by a quorum (G22i).
+    pub(crate) rank: u64,
     /// The unreleased rounds before `end`, in order.
     pub(crate) rounds: Vec<RoundHeader>,
     /// The first slot that it says nothing about.
@@ -23,7 +54,7 @@ pub(crate) struct Draft {
     signature: Signature,
 }
 
-codec_of_fields!(Draft { started_ns, rounds, end, digest, signature });
+codec_of_fields!(Draft { started_ns, rank, rounds, end, digest, signature });
 
 impl Draft {
     /// So many fit in a witness's file, beside its round and its receipt.
@@ -31,12 +62,13 @@ impl Draft {
 
     pub(crate) fn sign(
         network: NetworkId,
-        started_ns: u64,
+        (started_ns, rank): (u64, u64),
         rounds: Vec<RoundHeader>,
         (end, digest): (Position, Digest),
         ledger: &SecretKey,
     ) -> Self {
-        let unsigned = Self { started_ns, rounds, end, digest, signature: Signature([0; 64]) };
+        let unsigned =
+            Self { started_ns, rank, rounds, end, digest, signature: Signature([0; 64]) };
         Self { signature: ledger.sign(DOMAIN, &unsigned.message(network)), ..unsigned }
     }
 
@@ -49,6 +81,7 @@ impl Draft {
     fn message(&self, network: NetworkId) -> Vec<u8> {
         let mut message = network.0.to_vec();
         self.started_ns.write(&mut message);
+        self.rank.write(&mut message);
         self.rounds.write(&mut message);
         self.end.write(&mut message);
         self.digest.write(&mut message);

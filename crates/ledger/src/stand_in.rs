@@ -27,7 +27,7 @@ use tonic::{Request, Streaming};
 
 use crate::{
     SEEN_ROUND_HEADER,
-    draft::Draft,
+    draft::{Draft, StartNumber},
     excerpt::{Excerpt, Wanted},
     seats::{Seat, Seats},
     witness::{Challenge, Kept, Memory, Seen, optional},
@@ -74,6 +74,8 @@ pub(crate) struct Witnessed {
     pub(crate) newest: Seen,
     /// What it has written since, verified.
     pub(crate) draft: Option<Draft>,
+    /// That of the ledger's start, verified.
+    pub(crate) start_number: Option<StartNumber>,
     /// Whether the ledger disowns what was shown.
     pub(crate) disowned: bool,
     /// The last posted header. Its certificate is not verified.
@@ -213,13 +215,13 @@ impl StandIn {
         offer: &Excerpt,
         wait: bool,
     ) -> Result<Result<Witnessed, Wanted>, Refusal> {
-        let Kept { seen, draft } = self.memory.kept();
+        let Kept { seen, draft, start_number } = self.memory.kept();
         // A ledger that was not reached may be catching up, and must then learn how far the log is.
         let ahead = newest.filter(|newest| !wait || newest.header.round() > seen.number());
         let certified_header = ahead.map(Codec::to_bytes).unwrap_or_default().into();
         let absorbed = newest.map_or(Round(0), |newest| newest.header.round());
         let request = v1::WitnessRequest {
-            seen: Some(seen.encode()),
+            seen: Some(seen.encode(start_number.as_ref())),
             certified_header,
             wait,
             wanted: Some(self.memory.backup().wanted(absorbed).into()),
@@ -234,12 +236,15 @@ impl StandIn {
         }
         let committee = self.committee();
         off_thread(move || {
-            let newest = Seen::decode(newest.unwrap_or_default())?;
+            let newest = newest.unwrap_or_default();
+            let start_number = optional::<StartNumber>(newest.start_number.clone())?;
+            start_number.iter().try_for_each(|number| number.verify(&committee))?;
+            let (newest, posted) = (Seen::decode(newest)?, optional(posted_header)?);
             newest.verify(&committee)?;
             let excerpt = Excerpt::verified(excerpt.unwrap_or_default(), &committee)?;
             let draft = optional::<Draft>(draft)?;
             draft.iter().try_for_each(|draft| draft.verify(&committee))?;
-            Ok(Ok(Witnessed { newest, draft, disowned, posted: optional(posted_header)?, excerpt }))
+            Ok(Ok(Witnessed { newest, draft, start_number, disowned, posted, excerpt }))
         })
         .await
     }

@@ -36,19 +36,19 @@ impl HeaderTree {
     }
 
     /// Writes the header's leaf and the nodes that it completes. Earlier ones must be there.
-    pub(super) fn put(&self, header: &Header) -> Result<(), DiskError> {
-        let before = header.height.0 - 1;
-        let mut node = merkle::header_leaf(&header.digest());
+    pub(super) fn put(&self, height: Height, digest: &Digest) -> Result<(), DiskError> {
+        let before = height.0 - 1;
+        let mut node = merkle::header_leaf(digest);
         let mut nodes = node.to_bytes();
         let mut written = self.written.lock().expect("nothing panics while it is held");
         for level in 0..before.trailing_ones() {
-            let last = header.height.0 - (1 << level);
+            let last = height.0 - (1 << level);
             let left = written.get(&level).filter(|it| it.0 == last);
             let left = left.map_or_else(|| self.node(last, level), |it| Ok(it.1))?;
             node = merkle::node(&left, &node);
             node.write(&mut nodes);
         }
-        written.insert(before.trailing_ones(), (header.height.0, node));
+        written.insert(before.trailing_ones(), (height.0, node));
         self.file.write_all_at(&nodes, bytes_of_tree(before)).at(&self.path)
     }
 
@@ -110,7 +110,7 @@ mod tests {
         let genesis = Header::genesis(&Fixture::new(4).committee);
         for height in (1..=70).map(Height) {
             let header = Header { height, ..genesis.clone() };
-            tree.put(&header).unwrap();
+            tree.put(height, &header.digest()).unwrap();
             history.push(&header.digest());
         }
         assert_eq!(HeaderTree::open(&path).unwrap().history(Height(70)).unwrap(), history);
@@ -122,7 +122,7 @@ mod tests {
         let tree = HeaderTree::open(&dir.path().join("tree")).unwrap();
         let genesis = Header::genesis(&Fixture::new(4).committee);
         let header = |height| Header { height: Height(height), ..genesis.clone() };
-        (1..=70).for_each(|height| tree.put(&header(height)).unwrap());
+        (1..=70).for_each(|height| tree.put(Height(height), &header(height).digest()).unwrap());
 
         let mut history = History::default();
         for last in 1..=70 {

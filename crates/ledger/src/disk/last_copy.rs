@@ -36,6 +36,8 @@ pub(super) struct LastCopies<'a> {
     pub(super) rounds: &'a Rounds,
     pub(super) settled: Height,
     pub(super) origin: Origin,
+    /// Whether the ledger last started with another store than these two.
+    pub(super) is_new_pair: bool,
 }
 
 impl LastCopies<'_> {

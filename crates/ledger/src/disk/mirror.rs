@@ -150,6 +150,14 @@ impl Mirror {
         if offset < at_least { Err(self.damaged(offset)) } else { Ok(offset) }
     }
 
+    /// Puts a value in the place of a record that is intact in neither copy. Says whether either reaches that far.
+    pub(super) fn rewrite(&self, offset: u64, value: &impl Codec) -> Result<bool, DiskError> {
+        let record =
+            self.encode(offset, &Record { payload: value.to_bytes().into(), continues: false });
+        self.copies.iter().for_each(|copy| copy.repair(offset, &record));
+        Ok(self.read_if_intact(offset)?.is_some())
+    }
+
     /// If one copy has no byte at `offset`, the other one.
     pub(super) fn only_copy_at(&self, offset: u64) -> Result<Option<&Path>, DiskError> {
         let [first, second] = &self.copies;

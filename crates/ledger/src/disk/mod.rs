@@ -8,6 +8,7 @@
 //! | `batches/` | posted batches, the index of their ids, and the commit point | the other directory has it, and posters have recent batches |
 //! | `last-certificate` | the certificate of the last posted batch, and is overwritten | the other directory has it, and so does `batches/` |
 //! | `closing-proofs` | those of the posted epochs, once there is one, and is replaced | the other directory has it, and so do members and followers |
+//! | `pairing` | which two stores the ledger last started with | the next start writes it again |
 //! | `header-tree` | the Merkle tree of posted headers, in the first directory only | it is rebuilt from the headers |
 //!
 //! `docs/spec/ledger.md` has the argument that nothing acknowledged is lost. To audit it, read
@@ -17,6 +18,7 @@ mod batches;
 mod closing_proofs;
 mod commit_point;
 mod directories;
+mod header_repair;
 mod header_tree;
 mod interrupted;
 mod label;
@@ -24,6 +26,7 @@ mod last_certificate;
 mod last_copy;
 mod mirror;
 mod open;
+mod pairing;
 mod recovery;
 mod restore;
 mod rounds;

@@ -9,12 +9,13 @@ use super::{
     At, BatchWriter, CommitPoint, Directories, Disk, DiskError, Rounds, STORE, Scrubber,
     SmallFiles,
     batches::{HEADER_BYTES, HeaderRecord},
+    header_repair,
     header_tree::HeaderTree,
     interrupted,
     label::{Kind, Label, LedgerId},
     last_copy::{LastCopies, Origin},
     mirror::Mirror,
-    recovery,
+    pairing, recovery,
     restore::{self, FoundStore},
     rounds::ROUND_BYTES,
     target, validity,
@@ -40,7 +41,10 @@ impl Disk {
         let shared = CommitPoint::reached_by_both(ledger, points);
         let saved = points.into_iter().flatten().reduce(CommitPoint::max);
         interrupted::disregard(&rounds, &headers, points);
-        let [shared_rounds, shared_forced, shared_headers] = compare(&rounds, &headers, shared)?;
+        let [shared_rounds, shared_forced, mut shared_headers] =
+            compare(&rounds, &headers, shared)?;
+        shared_headers.end =
+            header_repair::find_end(&headers, shared_headers.end, &stores, committee)?;
 
         // Every other intact round and forced transaction is kept, whatever the commit point says.
         let committed_rounds = saved.map_or(0, |point| point.round.0.saturating_mul(ROUND_BYTES));
@@ -56,13 +60,21 @@ impl Disk {
         let committed_forced = saved.map_or(0, |point| point.forced_end);
         let forced_end = rounds.forced.find_end(open_start, committed_forced)?;
         let posted = posted_height(&headers, &stores, settled, saved)?;
-        let last_copies =
-            LastCopies { dirs, committee, headers: &headers, rounds: &rounds, settled, origin };
+        let is_new_pair = !pairing::is_unchanged(dirs)?;
+        let last_copies = LastCopies {
+            dirs,
+            committee,
+            headers: &headers,
+            rounds: &rounds,
+            settled,
+            origin,
+            is_new_pair,
+        };
         last_copies.may_copy(&rounds.rounds, shared_rounds.end, round.0 * ROUND_BYTES)?;
         last_copies.may_copy(&rounds.forced, shared_forced.end, forced_end)?;
         last_copies.may_copy(&headers, shared_headers.end, posted.0 * HEADER_BYTES)?;
 
-        target::pass_on(dirs, points)?;
+        target::pass_on(dirs, points, is_new_pair)?;
         // First, as the newer commit point would make it look like a record that has left.
         [&rounds.rounds, &rounds.forced].iter().try_for_each(|file| file.cut_disregarded())?;
 
@@ -71,6 +83,9 @@ impl Disk {
         let point = saved.unwrap_or(CommitPoint { posted, ..shared });
         let stores =
             restore::open_stores(stores, &headers, committee, (posted, &point), &last_copies)?;
+        if is_new_pair {
+            pairing::save(dirs)?;
+        }
         last_copies.use_up_marks()?;
 
         // A round is written only once all that it covers, and the round before, have been synced.

@@ -48,14 +48,15 @@ impl FoundStore {
     /// Opens it to append after `newest`. Any batch up to there that it lacks awaits repair (G17).
     fn open(
         self,
-        headers: &Arc<Mirror>,
+        (headers, committee): (&Arc<Mirror>, &Arc<Committee>),
         newest: Height,
         point: &CommitPoint,
     ) -> Result<Store, DiskError> {
-        let (Self { path, opening }, headers) = (self, headers.clone());
-        let last_expiry_ms = move |height| match HeaderRecord::at(&headers, height) {
-            Ok(record) => Ok(record.last_expiry_ms),
-            Err(error) => Err(Damage { path: path.clone(), what: error.to_string() }.into()),
+        let (Self { path, opening }, headers, committee) =
+            (self, headers.clone(), committee.clone());
+        let last_expiry_ms = move |height| {
+            HeaderRecord::last_expiry_ms(&headers, height, &committee)
+                .map_err(|error| Damage { path: path.clone(), what: error.to_string() }.into())
         };
         let outline = Outline { newest, last_expiry_ms: Box::new(last_expiry_ms) };
         let mut store = opening.finish(Some(outline))?;
@@ -69,7 +70,7 @@ impl FoundStore {
 pub(super) fn open_stores(
     [first, second]: [FoundStore; 2],
     headers: &Arc<Mirror>,
-    committee: &Committee,
+    committee: &Arc<Committee>,
     (posted, point): (Height, &CommitPoint),
     last_copies: &LastCopies,
 ) -> Result<[Store; 2], DiskError> {
@@ -83,7 +84,7 @@ pub(super) fn open_stores(
     if source_end < posted && (second.newest() < source_end || one_lacks_later_headers) {
         last_copies.may_pass_over(&source_path, source_end.next())?;
     }
-    let (source, mut shorter) = (first.open(headers, posted, point)?, second);
+    let (source, mut shorter) = (first.open((headers, committee), posted, point)?, second);
     let mut height = shorter.newest();
     if height < source_end {
         let (path, from, to) = (shorter.path.display(), height.next(), source_end);
@@ -114,10 +115,14 @@ pub(super) fn open_stores(
         }
         let path = shorter.path.clone();
         let is_empty = std::mem::take(&mut begins_midway) && height.next() == source_start;
-        let mut store = shorter.open(headers, if is_empty { Height(0) } else { height }, point)?;
+        let mut store =
+            shorter.open((headers, committee), if is_empty { Height(0) } else { height }, point)?;
         // Before anything is appended, as holes are looked for most closely in the newest files.
         fill_holes(&Stores([&source, &store].map(StoreCopy::of)), headers)?;
-        if is_copy && let Some(hole) = first_lacking_in_both(&store, &source.reader) {
+        if (is_copy || last_copies.is_new_pair)
+            && let Some(hole) = first_lacking_in_both(&store, &source.reader)
+            && (is_copy || hole <= source_end)
+        {
             last_copies.may_pass_over(&source_path, hole)?;
         }
         height = append_from(&source.reader, &mut store, height, point)?;

@@ -175,7 +175,13 @@ impl Rounds {
     /// The first round that closed at or after `time_ms`, or else `last`.
     pub(crate) fn first_closed_from(&self, time_ms: u64, last: Round) -> Result<Round, DiskError> {
         let is_late = |round| Ok(self.get(Round(round))?.header.closed_ms >= time_ms);
-        super::first_where(last.0, is_late).map(Round)
+        // It searches back from the last, so that damage to an old round stops no start.
+        let mut span = 1;
+        while span < last.0 && is_late(last.0 - span)? {
+            span *= 2;
+        }
+        let before = last.0.saturating_sub(span);
+        Ok(Round(before + super::first_where(last.0 - before, |it| is_late(before + it))?))
     }
 
     /// The last final round; 0 before the first.

@@ -12,16 +12,21 @@ use crate::witness::Seen;
 pub(super) const FILE_NAME: &str = "catching-up";
 
 /// A directory that is about to be restored from an old copy is one too. Without the file it would
-/// pass for the true directory, so it gets that first.
+/// pass for the true directory, so it gets that first. So does its partner of the last run, if that
+/// has lost the file.
 pub(super) fn pass_on(
     dirs: &Directories,
     points: [Option<CommitPoint>; 2],
+    is_new_pair: bool,
 ) -> Result<(), DiskError> {
     let reach = points.map(|point| point.map(|it| (it.round, it.forced_end)));
     let paths = dirs.both().map(|dir| dir.join(FILE_NAME));
     for (from, to) in [(0, 1), (1, 0)] {
         let (source, copy) = (&paths[from], &paths[to]);
-        if reach[to] < reach[from] && source.try_exists().at(source)? {
+        if source.try_exists().at(source)?
+            && (reach[to] < reach[from]
+                || (reach[to] == reach[from] && !is_new_pair && !copy.exists()))
+        {
             durable::replace(copy, &fs::read(source).at(source)?).at(copy)?;
         }
     }

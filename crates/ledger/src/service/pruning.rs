@@ -117,7 +117,7 @@ impl Ledger {
         connection: &Connection,
         height: Height,
     ) -> Result<Digest, Refusal> {
-        self.blocking(connection, move |ledger| Ok(ledger.batches.header(height)?.digest())).await
+        self.blocking(connection, move |ledger| Ok(ledger.batches.digest(height)?)).await
     }
 
     pub(super) async fn archived_batch(

@@ -6,7 +6,7 @@ use std::{
 };
 
 use larkspur_proof::{
-    Digest, NetworkId, Position, Round, RoundHeader, SecretKey, Transaction, TxId,
+    Digest, Inbox, NetworkId, Position, Round, RoundHeader, SecretKey, Transaction, TxId,
 };
 
 use crate::excerpt::{Excerpt, SignedSlots, chain};
@@ -36,17 +36,13 @@ impl RoundSlots {
 pub(super) struct RecentSlots(Mutex<VecDeque<RoundSlots>>);
 
 impl RecentSlots {
-    /// `closed` are the transactions of the `last` final round.
-    pub(super) fn new(
-        last: Option<&RoundHeader>,
-        closed: &[Transaction],
-        open: &[Transaction],
-    ) -> Self {
-        let (round, parent, digest) = last.map_or((Round(0), Digest::ZERO, Digest::ZERO), |it| {
-            (it.round, it.parent, it.digest())
+    /// `closed` are final rounds up to the `last`, in order.
+    pub(super) fn new(last: Option<&RoundHeader>, closed: &[Inbox], open: &[Transaction]) -> Self {
+        let (round, digest) = last.map_or((Round(0), Digest::ZERO), |it| (it.round, it.digest()));
+        let closed = closed.iter().map(|Inbox { round, entries }| {
+            RoundSlots::new(round.header.round, round.header.parent, entries.transactions())
         });
-        let closed = RoundSlots::new(round, parent, closed);
-        Self(Mutex::new([closed, RoundSlots::new(round.next(), digest, open)].into()))
+        Self(Mutex::new(closed.chain([RoundSlots::new(round.next(), digest, open)]).collect()))
     }
 
     pub(super) fn push(&self, transaction: Transaction) {

@@ -18,7 +18,8 @@ use tokio::{
     time::{Instant, timeout},
 };
 
-use super::Ledger;
+use super::{Ledger, witnesses::Call};
+use crate::draft::StartNumber;
 
 /// The wait is made of this many steps, so that a pause of the ledger uses up only one.
 const STEPS: u32 = 8;
@@ -40,6 +41,10 @@ struct Heard {
     is_present: bool,
     /// A member of version 0.2.0 does not.
     keeps_drafts: bool,
+    /// The number of this start that it has synced, if any.
+    number: Option<u64>,
+    /// That of its draft.
+    rank: u64,
 }
 
 struct Members {
@@ -49,19 +54,37 @@ struct Members {
     heard: Vec<Option<Heard>>,
     /// Whether those that have not called yet count as present.
     expects_all: bool,
+    /// The number that this start proposes (G22i).
+    number: u64,
 }
 
 impl Members {
-    fn new(committee: &Committee, expects_all: bool) -> Self {
-        let heard = vec![None; committee.size()];
-        Self { epoch: committee.epoch(), quorum: committee.quorum(), heard, expects_all }
+    /// A new committee may not know the numbers of the last, so each epoch has higher ones.
+    fn new(committee: &Committee, expects_all: bool, last_number: u64) -> Self {
+        let (epoch, heard) = (committee.epoch(), vec![None; committee.size()]);
+        let number = last_number.max(epoch << 32) + 1;
+        Self { epoch, quorum: committee.quorum(), heard, expects_all, number }
+    }
+
+    /// How many are present, and how many of those keep drafts.
+    fn present(&self) -> (usize, usize) {
+        let keep_drafts = self.heard.iter().filter_map(|heard| match heard {
+            Some(heard) => heard.is_present.then_some(heard.keeps_drafts),
+            None => self.expects_all.then_some(true),
+        });
+        (keep_drafts.clone().count(), keep_drafts.filter(|&it| it).count())
     }
 
     /// How far a quorum has synced, or all the members that are present if they are fewer. `None` if
     /// none is present.
     fn synced(&self) -> Option<Position> {
+        let needs_rank = self.present().1 >= self.quorum;
+        let counted = |it: &Heard| match needs_rank && it.keeps_drafts && it.rank < self.number {
+            true => Position::default(),
+            false => it.synced,
+        };
         let mut synced = Vec::from_iter(self.heard.iter().filter_map(|heard| match heard {
-            Some(heard) => heard.is_present.then_some(heard.synced),
+            Some(heard) => heard.is_present.then(|| counted(heard)),
             None => self.expects_all.then(Position::default),
         }));
         synced.sort_unstable_by_key(|&position| Reverse(position));
@@ -73,13 +96,40 @@ impl Members {
 pub(super) struct Release {
     members: Mutex<Members>,
     released: watch::Sender<Position>,
+    /// See [`StartNumber::start`].
+    start: u64,
+    /// The last number of this start that a quorum has synced, or 0. It changes under the lock of `members`.
+    pub(super) rank: watch::Sender<u64>,
 }
 
 impl Release {
     /// If it `expects_all`, members are waited for before they have called.
     pub(super) fn new(committee: &Committee, expects_all: bool) -> Self {
-        let members = Members::new(committee, expects_all).into();
-        Self { members, released: watch::Sender::new(end_of(Round(0))) }
+        Self {
+            members: Members::new(committee, expects_all, 0).into(),
+            released: watch::Sender::new(end_of(Round(0))),
+            start: rand::random(),
+            rank: watch::Sender::new(0),
+        }
+    }
+
+    /// The fields of the [`StartNumber`] that members should sync.
+    pub(super) fn start_number(&self) -> (u64, u64) {
+        (self.members().number, self.start)
+    }
+
+    /// Whether another start has proposed a number that is as high.
+    pub(super) fn is_rival(&self, shown: &StartNumber) -> bool {
+        shown.start != self.start && shown.number >= self.members().number
+    }
+
+    /// Proposes a higher number than a verified rival. Once a quorum has synced one, that stays, as it
+    /// is higher than any that another quorum has synced.
+    pub(super) fn outbid(&self, rival: &StartNumber) {
+        let mut members = self.members();
+        if members.number != *self.rank.borrow() {
+            members.number = members.number.max(rival.number + 1);
+        }
     }
 
     /// The rounds and the receipts before this position may leave.
@@ -99,7 +149,7 @@ impl Release {
     pub(super) fn seat(&self, committee: &Committee, expects_all: bool) {
         let mut members = self.members();
         if members.epoch < committee.epoch() {
-            *members = Members::new(committee, expects_all);
+            *members = Members::new(committee, expects_all, members.number);
         }
     }
 
@@ -108,11 +158,23 @@ impl Release {
         self.members().expects_all = false;
     }
 
-    pub(super) fn hear(&self, epoch: u64, member: MemberId, synced: Position, keeps_drafts: bool) {
+    pub(super) fn hear(&self, epoch: u64, member: MemberId, synced: Position, call: &Call) {
         let mut members = self.members();
         if epoch == members.epoch {
-            members.heard[member.index()] =
-                Some(Heard { at: Instant::now(), synced, is_present: true, keeps_drafts });
+            let own = call.start_number.as_ref().filter(|it| it.start == self.start);
+            members.heard[member.index()] = Some(Heard {
+                at: Instant::now(),
+                synced,
+                is_present: true,
+                keeps_drafts: call.keeps_drafts,
+                number: own.map(|it| it.number),
+                rank: call.rank(),
+            });
+            let number = members.number;
+            let holders = members.heard.iter().flatten().filter(|it| it.number == Some(number));
+            if holders.count() >= members.quorum {
+                self.rank.send_if_modified(|rank| std::mem::replace(rank, number) != number);
+            }
             // Under the lock, so that a member that has lost its disk no longer counts once it has called.
             self.raise(members.synced().unwrap_or_default());
         }
@@ -122,12 +184,8 @@ impl Release {
     /// members cannot claim that while a quorum of honest ones is present.
     pub(super) fn awaits_upgrade(&self) -> bool {
         let members = self.members();
-        let keep_drafts = Vec::from_iter(members.heard.iter().filter_map(|heard| match heard {
-            Some(heard) => heard.is_present.then_some(heard.keeps_drafts),
-            None => members.expects_all.then_some(true),
-        }));
-        let upgraded = keep_drafts.iter().filter(|&&it| it).count();
-        upgraded < members.quorum.min(keep_drafts.len())
+        let (present, upgraded) = members.present();
+        upgraded < members.quorum.min(present)
     }
 
     /// Releases all before `overdue`, whether or not members have it.

@@ -143,13 +143,27 @@ impl Ledger {
         holder: Holder,
         draft: Draft,
     ) -> Result<(), Refusal> {
-        let verify = |ledger: &Self| Ok(draft.verify(&ledger.committee()).map(|()| draft)?);
-        let draft = self.blocking(connection, verify).await?;
-        let is_decided = self.is_decided(&self.tip.borrow(), draft.last_round());
-        if !self.witnesses.is_own(&draft) && !is_decided {
+        let check = |ledger: &Self| {
+            draft.verify(&ledger.committee())?;
+            Ok((!ledger.witnesses.is_own(&draft) && ledger.may_lead_to(&draft)?).then_some(draft))
+        };
+        if let Some(draft) = self.blocking(connection, check).await? {
             self.ask(|to| Command::Drafted(holder, Box::new(draft), to)).await?;
         }
         Ok(())
+    }
+
+    /// Whether nothing that the directory has closed rules out a draft. One that is ruled out must not
+    /// begin a catch-up, which would stop forcing until a quorum calls.
+    fn may_lead_to(&self, draft: &Draft) -> Result<bool, Refusal> {
+        let tip = self.tip.borrow().clone();
+        // Each header names the one before, so the last that can be compared decides.
+        let agrees = match draft.rounds.iter().rfind(|it| it.round <= tip.round().next()) {
+            Some(it) if tip.is_final(it.round) => self.rounds.get(it.round)?.header == *it,
+            Some(it) => tip.final_round.as_ref().is_none_or(|own| own.header.digest() == it.parent),
+            None => true,
+        };
+        Ok(agrees && !self.is_decided(&tip, draft.last_round()))
     }
 
     /// Whether the directory has gone on without a verified draft. That has promised nothing, so it is

@@ -9,7 +9,7 @@ use tokio::time::{sleep, timeout};
 
 use super::{Ledger, release::end_of, witnesses::Call};
 use crate::{
-    draft::Draft,
+    draft::{Draft, StartNumber},
     excerpt::{Excerpt, SignedSlots, Wanted, chain},
     witness::Seen,
 };
@@ -32,6 +32,7 @@ pub(super) enum Told {
 pub(super) struct News {
     pub(super) newest: Seen,
     pub(super) draft: Option<Draft>,
+    pub(super) start_number: Option<StartNumber>,
     /// It goes no further than the other two, so a member's memory always covers its backup.
     pub(super) excerpt: Excerpt,
     /// The witness must forget what it has shown (G22c).
@@ -71,7 +72,10 @@ impl Ledger {
                 is_disowned || self.disowns_draft(connection, call.draft.as_ref()).await?;
             let news = self.news(connection, call, disowned).await?;
             let has_more = self.reach_of(news.draft.as_ref()) > self.reach(call);
-            let is_new = disowned || has_more || !news.excerpt.is_empty();
+            let number = |it: &Option<StartNumber>| it.as_ref().map(|it| it.number);
+            let is_higher = number(&news.start_number) > number(&call.start_number)
+                || news.draft.as_ref().is_some_and(|it| it.rank > call.rank());
+            let is_new = disowned || has_more || is_higher || !news.excerpt.is_empty();
             if !std::mem::take(&mut may_hold) || is_new {
                 return Ok(Told::News(Box::new(news)));
             }
@@ -91,8 +95,10 @@ impl Ledger {
                 sleep(BRIEF_HOLD).await;
             }
         };
+        let mut rank = self.release.rank.subscribe();
         tokio::select! {
             () = written => {}
+            _ = rank.wait_for(|&it| it > call.rank()), if is_told_early && call.draft.is_some() => {}
             _ = released.wait_for(|&it| it > reach || it.round > open) => {}
         }
     }
@@ -120,17 +126,22 @@ impl Ledger {
         };
         let wanted = call.wanted.filter(|_| is_member);
         let round = self.round_before(connection, released).await?;
+        // The new draft continues the member's last, and takes its place, so it must rank as high.
+        let rank = call.rank().max(*self.release.rank.borrow());
+        let number = (is_member && call.keeps_drafts).then(|| self.release.start_number());
         let sign = move |ledger: &Self| {
+            let network = ledger.committee().network();
+            let start_number = number.map(|it| StartNumber::sign(network, it, &ledger.key));
             let excerpt = wanted.map(|it| ledger.excerpt(it, released, limit)).unwrap_or_default();
             let sent = excerpt.slots.last().map(SignedSlots::end).or(wanted.and_then(|it| it.slot));
             let end = ledger.slots.backed_up(sent, limit).max(released);
-            let draft = (end > released).then(|| ledger.draft(released, end)).transpose()?;
+            let draft = (end > released).then(|| ledger.draft(released, end, rank)).transpose()?;
             let last = released.offset.checked_sub(1).map(|offset| Position { offset, ..released });
             let sign = |slot| ledger.id_at(slot).map(|id| ledger.receipt(id, slot));
             let receipt = last.map(sign).transpose()?;
             // An earlier start may have released all that is written.
             let newest = Seen { round, receipt, is_complete: has_started && end == written };
-            Ok(News { newest, draft, excerpt, disowned: is_disowned })
+            Ok(News { newest, draft, start_number, excerpt, disowned: is_disowned })
         };
         self.blocking(connection, sign).await
     }
@@ -149,12 +160,12 @@ impl Ledger {
         Excerpt { rounds, slots }
     }
 
-    fn draft(&self, released: Position, end: Position) -> Result<Draft, Refusal> {
+    fn draft(&self, released: Position, end: Position, rank: u64) -> Result<Draft, Refusal> {
         let header = |round| Ok::<_, Refusal>(self.rounds.get(Round(round))?.header);
         let rounds = (released.round.0..end.round.0).map(header).collect::<Result<_, _>>()?;
         let digest = self.chain_before(end)?.ok_or(Code::Internal)?;
         let (network, started_ns) = (self.committee().network(), self.witnesses.started_ns());
-        Ok(Draft::sign(network, started_ns, rounds, (end, digest), &self.key))
+        Ok(Draft::sign(network, (started_ns, rank), rounds, (end, digest), &self.key))
     }
 
     /// The [`chain`] of the slots before a position that is written. `None` if its round has too few.

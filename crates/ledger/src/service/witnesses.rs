@@ -22,7 +22,7 @@ use super::{
     writer::{Command, Turnout},
 };
 use crate::{
-    draft::Draft,
+    draft::{Draft, StartNumber},
     excerpt::Wanted,
     witness::{Caller, Challenge, Seen},
 };
@@ -56,11 +56,19 @@ impl Default for Waits {
 pub(super) struct Call {
     pub(super) seen: Seen,
     pub(super) draft: Option<Draft>,
+    pub(super) start_number: Option<StartNumber>,
     pub(super) keeps_drafts: bool,
     pub(super) header: Option<CertifiedHeader>,
     pub(super) wanted: Option<Wanted>,
     /// The answer may wait for news.
     pub(super) waits: bool,
+}
+
+impl Call {
+    /// That of its draft, or 0.
+    pub(super) fn rank(&self) -> u64 {
+        self.draft.as_ref().map_or(0, |it| it.rank)
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -81,6 +89,8 @@ struct Start {
     is_doubted: bool,
     /// The newest certified header that a member has shown during a catch-up.
     certified: Height,
+    /// The members whose logs are in a later epoch, by their own word.
+    in_later_epoch: MemberSet,
 }
 
 pub(super) struct Witnesses {
@@ -121,6 +131,7 @@ impl Witnesses {
                 vouching: 0,
                 is_doubted: false,
                 certified: Height(0),
+                in_later_epoch: MemberSet::default(),
             }),
             clock_leads_ms: Mutex::new(vec![None; committee.size()]),
         }
@@ -132,7 +143,7 @@ impl Witnesses {
             *leads = vec![None; committee.size()];
             self.start.send_modify(|start| {
                 (start.epoch, start.quorum) = (committee.epoch(), committee.quorum());
-                (start.called, start.vouching) = Default::default();
+                (start.called, start.vouching, start.in_later_epoch) = Default::default();
             });
         }
     }
@@ -221,6 +232,15 @@ impl Witnesses {
                 start.vouching += usize::from(vouches);
             }
             is_first
+        });
+    }
+
+    fn note_later_epoch(&self, epoch: u64, member: MemberId) {
+        self.start.send_if_modified(|start| {
+            if epoch == start.epoch {
+                start.in_later_epoch.insert(member);
+            }
+            false
         });
     }
 
@@ -346,7 +366,15 @@ impl Ledger {
             let reach = if disowned { Position::default() } else { self.reach(call) };
             // A slot is of no use to an old copy without its transaction (G22e).
             let synced = self.slots.backed_up(call.wanted.and_then(|it| it.slot), reach);
-            self.release.hear(epoch, member, synced, call.keeps_drafts);
+            if let Some(number) = call.start_number.as_ref().filter(|it| self.release.is_rival(it))
+            {
+                number.verify(&committee)?;
+                self.release.outbid(number);
+            }
+            self.release.hear(epoch, member, synced, call);
+            if call.header.as_ref().is_some_and(|it| it.header.epoch > epoch) {
+                self.witnesses.note_later_epoch(epoch, member);
+            }
             self.witnesses.hear(epoch, member, seen.is_complete && !disowned);
             if self.witnesses.called().len() == committee.size() {
                 self.witnesses.hurry(Duration::ZERO);
@@ -393,7 +421,11 @@ impl Ledger {
         loop {
             let posted = tip.borrow().posted.height;
             let grows = tip.wait_for(|tip| tip.posted.height > posted).map(|found| found.is_ok());
-            if posted >= certified || timeout(LONGEST_CATCH_UP_WAIT, grows).await != Ok(true) {
+            // Headers of a later epoch cannot be verified yet, so it takes an honest member's word.
+            let max_faulty = self.seat_witnesses().max_faulty();
+            let is_closed = self.witnesses.start.borrow().in_later_epoch.len() > max_faulty;
+            let is_level = posted >= certified && !is_closed;
+            if is_level || timeout(LONGEST_CATCH_UP_WAIT, grows).await != Ok(true) {
                 return;
             }
         }

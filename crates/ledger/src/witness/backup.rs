@@ -237,7 +237,7 @@ mod tests {
     fn seen_before(fixture: &Fixture, round: u64) -> Kept {
         let (network, slot) = (fixture.committee.network(), at(round - 1, 799));
         let receipt = ForcedReceipt::sign(network, TxId([0; 40]), slot, &fixture.ledger);
-        Kept { seen: Seen { receipt: Some(receipt), ..Seen::default() }, draft: None }
+        Kept { seen: Seen { receipt: Some(receipt), ..Seen::default() }, ..Kept::default() }
     }
 
     #[test]
@@ -322,7 +322,7 @@ mod tests {
         for (rounds, first_lacking) in cases {
             let dir = tempfile::tempdir().unwrap();
             let seen = Seen { round: rounds.last().copied().map(round), ..Seen::default() };
-            let kept = Kept { seen, draft: None };
+            let kept = Kept { seen, ..Kept::default() };
             let mut backup = Backup::open(dir.path(), Some(&kept));
             rounds.iter().for_each(|&it| backup.add_round(round(it)));
             // The ledger sends none that is older than a backup keeps.

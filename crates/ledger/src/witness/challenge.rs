@@ -73,7 +73,8 @@ impl Challenge {
     /// It covers the token, and all that the ledger takes a member's word for.
     fn message(self, request: &Request<v1::WitnessRequest>, committee: &Committee) -> Vec<u8> {
         let v1::WitnessRequest { seen, certified_header, wanted, draft, .. } = request.get_ref();
-        let v1::Signed { final_round, receipt, complete } = seen.clone().unwrap_or_default();
+        let v1::Signed { final_round, receipt, complete, start_number } =
+            seen.clone().unwrap_or_default();
         let token = request.metadata().get("authorization").map(|it| it.as_bytes().to_vec());
         let mut message = [&committee.network().0[..], &self.0].concat();
         for field in
@@ -83,9 +84,10 @@ impl Challenge {
         }
         complete.write(&mut message);
         wanted.and_then(|wanted| wanted.slot).map(Position::from).write(&mut message);
-        // Without a length, so that a member of version 0.2.0, which has no draft, signs the same bytes.
+        // Without lengths, so that a member of version 0.2.0, which has neither, signs the same bytes.
         if self.0.starts_with(KNOWS_DRAFTS) {
             message.extend(draft);
+            message.extend(start_number);
         }
         message
     }

@@ -17,10 +17,10 @@ use larkspur_store::{Error as StoreError, durable};
 use tokio::sync::watch;
 
 use super::backup::Backup;
-use crate::draft::Draft;
+use crate::draft::{Draft, StartNumber};
 
 const FILE_NAME: &str = "ledger-seen";
-/// Version 1 has no draft. The zeros that fill its slot say just that, so it is read in the same way.
+/// Version 1 has no draft and no start number. The zeros that fill its slot say just that, so it is read in the same way.
 const VERSION: u8 = 2;
 /// The file has two slots, which are written in turn, so a torn write spares the one before.
 const SLOT_BYTES: usize = 4096;
@@ -45,11 +45,12 @@ impl Seen {
         Ok(Self { round, receipt, is_complete: signed.complete })
     }
 
-    pub(crate) fn encode(&self) -> v1::Signed {
+    pub(crate) fn encode(&self, start_number: Option<&StartNumber>) -> v1::Signed {
         v1::Signed {
             final_round: self.round.as_ref().map(Codec::to_bytes).unwrap_or_default().into(),
             receipt: self.receipt.as_ref().map(Codec::to_bytes).unwrap_or_default().into(),
             complete: self.is_complete,
+            start_number: start_number.map(Codec::to_bytes).unwrap_or_default().into(),
         }
     }
 
@@ -86,9 +87,11 @@ impl Seen {
 pub(crate) struct Kept {
     pub(crate) seen: Seen,
     pub(crate) draft: Option<Draft>,
+    /// The highest that it has been sent (G22i).
+    pub(crate) start_number: Option<StartNumber>,
 }
 
-codec_of_fields!(Kept { seen, draft });
+codec_of_fields!(Kept { seen, draft, start_number });
 
 impl Kept {
     /// The first slot that it says nothing about.
@@ -98,6 +101,7 @@ impl Kept {
 
     fn verify(&self, committee: &Committee) -> Result<(), Error> {
         self.seen.verify(committee)?;
+        self.start_number.iter().try_for_each(|number| number.verify(committee))?;
         self.draft.iter().try_for_each(|draft| draft.verify(committee))
     }
 

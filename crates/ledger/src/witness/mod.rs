@@ -119,7 +119,7 @@ impl Witness {
         // Read before the call, so that any round that it has absorbed is older than the answer.
         let newest = self.newest_header().await;
         let answer = self.ledger.witness(newest.as_deref(), &std::mem::take(offer), wait).await?;
-        let Witnessed { newest: answer, draft, disowned, posted, excerpt } =
+        let Witnessed { newest: answer, draft, start_number, disowned, posted, excerpt } =
             answer.map_err(|wanted| {
                 *offer = self.ledger.memory().backup().excerpt(wanted);
                 Code::CatchingUp
@@ -142,17 +142,27 @@ impl Witness {
             Ok(())
         })
         .await?;
-        let change = move |Kept { seen, .. }| match (matches, disowned) {
-            (true, false) => Kept { seen: seen.merge(answer), draft },
-            (true, true) => Kept { seen: answer, draft },
-            // What this ledger has signed must not be shown to the true one (G22c).
-            (false, _) => {
-                let is_true = |round: &FinalRound| {
-                    newest.as_ref().is_some_and(|it| agrees_with(round, &it.header) == Some(true))
-                };
-                let seen = Seen { round: seen.round.filter(is_true), ..Seen::default() };
-                Kept { seen, draft: None }
-            }
+        let change = move |kept: Kept| {
+            let (seen, draft) = match (matches, disowned) {
+                (true, false) => {
+                    let seen = kept.seen.merge(answer);
+                    // A member whose token is refused gets no draft, and may have been counted for its last.
+                    let unreleased = kept.draft.filter(|it| it.end > seen.next_slot());
+                    (seen, draft.or(unreleased))
+                }
+                (true, true) => (answer, draft),
+                // What this ledger has signed must not be shown to the true one (G22c).
+                (false, _) => {
+                    let is_true = |round: &FinalRound| {
+                        newest
+                            .as_ref()
+                            .is_some_and(|it| agrees_with(round, &it.header) == Some(true))
+                    };
+                    (Seen { round: kept.seen.round.filter(is_true), ..Seen::default() }, None)
+                }
+            };
+            let numbers = kept.start_number.into_iter().chain(start_number);
+            Kept { seen, draft, start_number: numbers.max_by_key(|it| it.number) }
         };
         self.update(change).await?;
         Ok(matches && !self.is_rival(posted).await?)

@@ -515,6 +515,22 @@ async fn a_copy_at_its_target_still_waits_for_a_quorum_after_one_directory_is_re
 }
 
 #[tokio::test]
+async fn a_copy_at_its_target_still_waits_for_a_quorum_after_one_directory_has_lost_that_file() {
+    for dir in DIRS {
+        let mut ledger = TestLedger::new();
+        let (old, round) = (Snapshot::of(&ledger), ledger.close().await.round);
+        old.put_back(&mut ledger);
+        ledger.start().unwrap();
+        vouch(&ledger, &[0], &seen(&round)).await;
+        eventually("it reaches its target", async || ledger.metric("round").await == 1).await;
+        ledger.stop();
+        fs::remove_file(ledger.file(dir).join("catching-up")).unwrap();
+        ledger.start().unwrap();
+        assert_is_catching_up(&ledger).await;
+    }
+}
+
+#[tokio::test]
 async fn the_true_directory_does_not_take_the_target_of_an_old_mirror() {
     let mut ledger = TestLedger::new();
     let (old, round) = (Snapshot::of(&ledger), ledger.close().await.round);

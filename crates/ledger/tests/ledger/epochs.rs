@@ -183,6 +183,23 @@ async fn an_old_copy_from_before_a_change_catches_up_only_with_a_quorum_of_the_s
 }
 
 #[tokio::test]
+async fn an_old_copy_waits_for_the_batches_of_members_whose_logs_are_in_a_later_epoch() {
+    let mut ledger = TestLedger::new();
+    let (batches, _) = three_epochs(&ledger);
+    let (old, round) = (Snapshot::of(&ledger), ledger.close().await.round);
+    old.put_back(&mut ledger);
+    ledger.start().unwrap();
+    let certified_header = bytes::Bytes::from(batches[2].certified.to_bytes());
+    let showing = v1::WitnessRequest { certified_header, ..seen(&round) };
+    for member in 0..3 {
+        call(&ledger, member, showing.clone()).await.unwrap();
+    }
+    let [forced] = ledger.transactions();
+    let early = timeout(Duration::from_secs(1), ledger.force(&forced)).await;
+    assert!(early.is_err(), "it has gone on without the successors: {early:?}");
+}
+
+#[tokio::test]
 async fn a_retired_members_token_is_a_strangers() {
     let ledger = TestLedger::new();
     let (batches, _) = three_epochs(&ledger);

@@ -739,6 +739,8 @@ async fn a_directory_is_not_replaced_while_it_has_the_last_intact_copy_of_a_reco
         stage.ledger.stop();
         // This byte is in the payload of the first record.
         edit(&stage.ledger, &format!("{stays}/{file}"), |bytes| bytes[40] ^= 1);
+        // A header has one more copy, in its batch.
+        stage.flip(stays, 0);
         let [path, unplugged] = [moves, "unplugged"].map(|name| stage.ledger.file(name));
         fs::rename(&path, &unplugged).unwrap();
         for _ in 0..2 {
@@ -773,14 +775,49 @@ async fn with_an_old_log_file() -> Stage {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
-#[should_panic(expected = "it went on without the batch")]
-async fn known_issue_an_interrupted_copy_with_the_newest_batch_replaces_a_last_intact_copy() {
-    let [stays, moves] = DIRS;
-    let mut stage = with_an_old_log_file().await;
-    fs::remove_file(stage.ledger.file(moves).join(LOG_FILE)).unwrap();
-    stage.flip(stays, 0);
-    let refusal = stage.ledger.start().expect_err("it went on without the batch").to_string();
-    assert!(refusal.contains("batch 1 is not intact"), "{refusal}");
+async fn an_interrupted_copy_with_the_newest_batch_does_not_replace_a_last_intact_copy() {
+    for [stays, moves] in PAIRS {
+        let mut stage = with_an_old_log_file().await;
+        let copy = Snapshot::of(&stage.ledger);
+        fs::rename(stage.ledger.file(moves), stage.ledger.file("unplugged")).unwrap();
+        copy.put_back_only(&mut stage.ledger, moves);
+        fs::remove_file(stage.ledger.file(moves).join(LOG_FILE)).unwrap();
+        stage.flip(stays, 0);
+        for _ in 0..2 {
+            let refusal =
+                stage.ledger.start().expect_err("it went on without the batch").to_string();
+            assert!(refusal.contains("batch 1 is not intact"), "{refusal}");
+        }
+        // Once the operator has given the batch up, no restart asks again.
+        fs::write(stage.ledger.file(stays).join("other-directory-lost"), []).unwrap();
+        stage.ledger.start().unwrap();
+        stage.ledger.restart();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn headers_that_have_rotted_in_the_only_directory_are_written_again_from_their_batches() {
+    for [stays, lost] in PAIRS {
+        let mut stage = Stage::new().await;
+        stage.play_round().await;
+        stage.remove(lost);
+        edit(&stage.ledger, &format!("{stays}/headers"), |bytes| bytes[40..552].fill(0));
+        stage.ledger.start().unwrap();
+        await_gauges(&stage).await;
+        stage.assert_nothing_is_lost().await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn on_the_operators_word_the_ledger_goes_on_without_a_header_and_its_batch() {
+    let [lost, stays] = DIRS;
+    let mut stage = with_rot_in_an_old_batch(stays).await;
+    stage.remove(lost);
+    edit(&stage.ledger, &format!("{stays}/headers"), |bytes| bytes[40] ^= 1);
+    assert!(matches!(stage.ledger.start(), Err(ServiceError::Disk(DiskError::LastCopy(..)))));
+    fs::write(stage.ledger.file(stays).join("other-directory-lost"), []).unwrap();
+    stage.ledger.start().unwrap();
+    assert_eq!(stage.ledger.inclusion(&stage.posted[1]).await, Ok(Settled(at(0, 1))));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
@@ -824,6 +861,8 @@ async fn a_copy_that_has_only_the_batches_is_not_filled_from_a_rotten_file() {
         stage.ledger.stop();
         fs::remove_file(stage.ledger.file(copy).join(name)).unwrap();
         edit(&stage.ledger, &format!("{stays}/{name}"), |bytes| bytes[40] ^= 1);
+        // A header has one more copy, in its batch.
+        [stays, copy].iter().for_each(|dir| stage.flip(dir, 0));
         let started = stage.ledger.start();
         assert!(
             matches!(started, Err(ServiceError::Disk(DiskError::LastCopy(..)))),

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use larkspur_api::v1;
 use larkspur_ledger::{
-    Waits,
+    StandIn, Waits,
     witness::{MEMBER_PAUSE, Memory, Witness},
 };
 use larkspur_proof::{codec::Codec, fixtures::Fixture, *};
@@ -67,7 +67,7 @@ async fn attended() -> (TestLedger, Snapshot, [Member; 4]) {
         let (seen, draft, backup) = Default::default();
         Member { number, seen, draft, backup }
     });
-    exchange(&ledger, &mut members).await;
+    sync(&ledger, &mut members).await;
     let old = Snapshot::of(&ledger);
     (ledger, old, members)
 }
@@ -78,8 +78,21 @@ async fn exchange(ledger: &TestLedger, members: &mut [Member]) {
     }
 }
 
+/// Each syncs the number of this start, which the first calls may raise, and says so. None keeps anything else.
+async fn sync_start_number(ledger: &TestLedger, members: &mut [Member]) {
+    for _ in 0..3 {
+        for member in members.iter_mut() {
+            let request = v1::WitnessRequest { draft: Bytes::new(), ..member.request() };
+            if let Some(newest) = call(ledger, member.number, request).await.unwrap().newest {
+                member.seen.start_number = newest.start_number;
+            }
+        }
+    }
+}
+
 /// Each syncs the draft and says so. None learns that it was released.
 async fn sync(ledger: &TestLedger, members: &mut [Member]) {
+    sync_start_number(ledger, members).await;
     exchange(ledger, members).await;
     for member in members {
         member.acknowledge(ledger).await;
@@ -437,8 +450,7 @@ async fn a_transaction_that_a_starting_ledger_has_no_room_to_keep_is_forced_whil
 
 /// Member 3's draft is signed afresh, as by a first start whose clock was ahead of the second's.
 #[tokio::test]
-#[should_panic(expected = "a stale draft has taken the receipt's slot")]
-async fn known_issue_after_two_losses_a_clock_that_was_set_back_lets_a_stale_draft_win() {
+async fn after_two_losses_a_clock_that_was_set_back_does_not_let_a_stale_draft_win() {
     let (mut ledger, old, mut members, rival) = after_a_loss().await;
     let stale = &members[3].draft;
     let fields = [&u64::MAX.to_bytes(), &stale[8..stale.len() - 64]].concat();
@@ -451,4 +463,85 @@ async fn known_issue_after_two_losses_a_clock_that_was_set_back_lets_a_stale_dra
     catch_up(&ledger, &mut members[1..]).await;
     let found = ledger.inclusion(&rival).await;
     assert_eq!(found, Ok(Receipt(at(1, 0))), "a stale draft has taken the receipt's slot");
+}
+
+/// The first two members are sent the draft before the third has shown the number.
+#[tokio::test]
+async fn a_draft_from_before_a_quorum_had_the_starts_number_releases_nothing() {
+    let (mut ledger, _, mut members) = attended().await;
+    let [forced] = ledger.transactions();
+    ledger.restart();
+    exchange(&ledger, &mut members[..3]).await;
+    write_slot(&ledger, &forced).await;
+    exchange(&ledger, &mut members[..3]).await;
+    for member in &members[..3] {
+        member.acknowledge(&ledger).await;
+    }
+    assert!(timeout(A_WHILE, ledger.force(&forced)).await.is_err());
+    sync(&ledger, &mut members[..2]).await;
+    assert_eq!(ledger.force(&forced).await, Ok(Receipt(at(1, 0))));
+}
+
+#[tokio::test]
+async fn a_draft_that_a_closed_round_rules_out_begins_no_catch_up() {
+    let (mut ledger, old, mut members) = attended().await;
+    write_slot(&ledger, &ledger.transactions::<1>()[0]).await;
+    for _ in 0..3 {
+        write_round(&ledger).await;
+    }
+    sync(&ledger, &mut members[3..]).await;
+    start_on(&mut ledger, &old);
+    ledger.close().await;
+    ledger.restart();
+    assert!(members[3].exchange(&ledger, true).await.disowned);
+    assert_eq!(ledger.metric("catching_up").await, 0);
+}
+
+#[tokio::test]
+async fn after_a_start_members_are_sent_the_transactions_of_every_unreleased_round() {
+    let (mut ledger, old, mut members) = attended().await;
+    let [forced] = ledger.transactions();
+    write_slot(&ledger, &forced).await;
+    for _ in 0..3 {
+        write_round(&ledger).await;
+    }
+    ledger.signing_delay = BY_HAND;
+    ledger.restart();
+    sync(&ledger, &mut members).await;
+    assert!(!members[0].backup.signed_slots.is_empty(), "a round has left without its backup");
+    start_on(&mut ledger, &old);
+    catch_up(&ledger, &mut members).await;
+    sync(&ledger, &mut members).await;
+    assert_eq!(ledger.inclusion(&forced).await, Ok(SettledAhead(at(1, 0))));
+}
+
+/// The second call has no token, as if the member's clock were ten minutes wrong.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_member_that_is_served_as_the_public_keeps_its_draft() {
+    let (mut ledger, old, _) = attended().await;
+    let (dir, committee) = (tempfile::tempdir().unwrap(), ledger.fixture.committee.clone());
+    let store = Store::open(dir.path().join("log"), committee, Default::default()).unwrap();
+    let witness = |ledger: StandIn| {
+        let (ledger, (peers, finding, posted)) =
+            (ledger.remembering(dir.path()), Default::default());
+        Witness { ledger, log: store.reader.clone(), peers, pause: MEMBER_PAUSE, finding, posted }
+    };
+    write_slot(&ledger, &ledger.transactions::<1>()[0]).await;
+    let key = SecretKey::from_seed(&Fixture::seed(3));
+    for witness in
+        [ledger.base().authenticated(MemberId(3), key), ledger.base()].into_iter().map(witness)
+    {
+        let mut finding = witness.finding.subscribe();
+        tokio::select! {
+            never = witness.run() => match never {},
+            _ = finding.wait_for(|it| it.is_reached) => {}
+        }
+    }
+    ledger.waits.all_members = BY_HAND;
+    start_on(&mut ledger, &old);
+    let knows = async || ledger.metric("catching_up").await == 1;
+    tokio::select! {
+        never = witness(ledger.base()).run() => match never {},
+        () = eventually("it is shown the draft", knows) => {}
+    }
 }

@@ -28,8 +28,9 @@ pub(in crate::service) struct Turnout {
 #[derive(Default)]
 pub(super) struct Drafts(BTreeMap<Holder, Draft>);
 
-fn rank(draft: &Draft) -> (u64, Position) {
-    (draft.started_ns, draft.end)
+/// The clock decides only between drafts of which no quorum has synced what they differ in.
+fn rank(draft: &Draft) -> (u64, u64, Position) {
+    (draft.rank, draft.started_ns, draft.end)
 }
 
 /// Whether two drafts are known to be of one history.
@@ -78,7 +79,7 @@ impl Writer {
     }
 
     /// The draft to take back now, once members have shown theirs, and have no more to offer of what they
-    /// know to be released. Those that a quorum may have synced go first, and of those the latest start's.
+    /// know to be released. Those that a quorum may have synced go first, and of those the highest in rank.
     pub(super) fn chosen_draft(&self) -> Option<&Draft> {
         let (catch_up, next) = (self.catch_up.as_ref()?, self.state.next_slot());
         let is_due = next >= catch_up.target.next_slot() || catch_up.has_had_lull;
