@@ -11,7 +11,7 @@ Eight independent testers ran 0.2.0, or the fixes in entries 1200 and later. Wha
 
 ## From reading
 
-**The ledger**
+**The ledger** ([1553](1553-bug-five-gaps-in-drafts-and-catching-up.md) has what became of these)
 
 - A stale draft that is shown after a plain restart begins a catch-up, which needs a quorum. With a silent committee, forcing would stop.
 - A member that is served as the public gets no draft, and so drops the one that it has.

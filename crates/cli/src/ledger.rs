@@ -1,5 +1,5 @@
 use std::{
-    fs,
+    env, fs,
     net::SocketAddr,
     num::NonZero,
     path::{Path, PathBuf},
@@ -10,7 +10,7 @@ use anyhow::Context;
 use larkspur_api::server::Tls;
 use larkspur_archive::Access;
 use larkspur_ledger::{Config, Directories, DiskError, Pruning, Restored, Service, ServiceError};
-use larkspur_proof::Round;
+use larkspur_proof::{Domain, Round, SecretKey};
 
 use crate::{
     archive,
@@ -26,6 +26,7 @@ use crate::{
 const SIGNING_DELAY: Duration = Duration::from_secs(300);
 /// A week, as only a transaction that expired within it can be proved dead.
 const RETENTION_SECONDS: u64 = 7 * 86_400;
+const RUN_NOTE: Domain = Domain::new("larkspur/run-note/v1");
 const MIN_FREE_DISK_MIB: u32 = 512;
 const WRONG_DIRECTORY: &str = "start the ledger on the directory that it last used: on any other it \
     would contradict what it has signed. See \"The wrong directory\" in docs/operate/ledger.md";
@@ -95,6 +96,10 @@ struct Serve {
     // Optional only so that the error can say where set-up has put it.
     #[arg(long, value_name = "DIR")]
     mirror: Option<PathBuf>,
+    /// Where to keep a small note for the next start on this machine, by which that notices old copies
+    /// of both directories. No backup or snapshot should hold it [default: the temporary directory]
+    #[arg(long, value_name = "DIR")]
+    runtime_dir: Option<PathBuf>,
     /// Where to serve gRPC and HTTP/JSON
     #[arg(long, value_name = "ADDR")]
     listen: SocketAddr,
@@ -213,6 +218,7 @@ async fn serve(committee: &CommitteeArg, args: Serve) -> Result {
     let archives = args.archive.iter().map(open).collect::<Result<_>>()?;
     let pruning =
         Pruning { copies: args.archive_copies, retention_seconds: args.retention_seconds };
+    let run_note = args.runtime_dir.unwrap_or_else(env::temp_dir).join(note_name(&key, &args.key)?);
     let service = Service::open(Config {
         committee,
         key,
@@ -224,6 +230,7 @@ async fn serve(committee: &CommitteeArg, args: Serve) -> Result {
         min_free_disk_bytes: u64::from(args.min_free_disk_mib) << 20,
         tls,
     })
+    .and_then(|service| service.with_run_note(&run_note))
     .map_err(|error| advised(error, "check the flags and the disk"))?
     .with_archives(archives, pruning);
     reserve_descriptors(service.max_connections())?;
@@ -241,6 +248,13 @@ async fn serve(committee: &CommitteeArg, args: Serve) -> Result {
     tracing::info!(address = %api.local_addr()?, "the ledger is serving");
     let served = service.with_test_controls(args.test_controls).serve(api, admin, stop).await;
     served.map_err(|error| advised(error, "repair the disk, and start the ledger again"))
+}
+
+/// Each key file has a note of its own. Nobody without the key can guess its name, and take that first.
+fn note_name(key: &SecretKey, key_file: &Path) -> Result<String> {
+    let path = std::path::absolute(key_file)?;
+    let secret = key.sign(RUN_NOTE, path.as_os_str().as_encoded_bytes());
+    Ok(format!("larkspur-ledger-{}-{}", key.public(), RUN_NOTE.hash(&secret.0)))
 }
 
 /// Abandoned copies (G22c): the round that the operator has chosen, if the file exists.

@@ -26,9 +26,24 @@ pub async fn save(stage: &mut Stage, name: &str) {
     assert!(Command::new("cp").arg("-a").args(paths).status().await.unwrap().success());
 }
 
-/// Kills the ledger, and puts a saved folder in the place of its own.
-pub async fn restore(stage: &mut Stage, name: &str) {
+/// Kills the ledger, and deletes its run note (G22j), so that its next start has only witnesses to go by.
+async fn power_off(stage: &mut Stage) {
     stage.cluster.kill_ledger().await;
+    let key = stage.cluster.committee().file().ledger.key().unwrap();
+    for entry in fs::read_dir(std::env::temp_dir()).unwrap().map(Result::unwrap) {
+        if entry.file_name().to_string_lossy().starts_with(&format!("larkspur-ledger-{key}")) {
+            fs::remove_file(entry.path()).unwrap();
+        }
+    }
+}
+
+/// Powers the ledger off, and puts a saved folder in the place of its own.
+pub async fn restore(stage: &mut Stage, name: &str) {
+    power_off(stage).await;
+    put_back(stage, name);
+}
+
+fn put_back(stage: &Stage, name: &str) {
     let folder = stage.cluster.layout().ledger();
     fs::remove_dir_all(&folder).unwrap();
     fs::rename(place(stage, name), folder).unwrap();
@@ -125,6 +140,25 @@ async fn members_give_a_receipt_back_to_an_old_ledger_that_lacks_only_that() {
 }
 
 #[tokio::test]
+async fn an_old_copy_on_the_same_machine_waits_for_members_however_late_they_are() {
+    let mut stage = Stage::start(committee_of(4)).await;
+    save(&mut stage, "old").await;
+    start_ledger(&mut stage).await;
+    let forced = stage.till.sign(2, 100);
+    stage.client.force(&forced[0]).await.unwrap();
+    stall_three_rounds_on(&mut stage).await;
+    stage.hit_all(Action::Kill).await;
+    stage.cluster.kill_ledger().await;
+    put_back(&stage, "old");
+    stage.cluster.apply(Action::Restart, Target::Ledger).await.unwrap();
+    let client = stage.client.clone();
+    let force = || until("it is forced", async || client.force(&forced[1]).await.is_ok());
+    assert!(timeout(Duration::from_secs(5), force()).await.is_err(), "it has signed again");
+    stage.hit_all(Action::Restart).await;
+    force().await;
+}
+
+#[tokio::test]
 async fn members_whose_data_is_older_than_their_mirrors_do_not_vouch() {
     let round = Duration::from_secs(3_600);
     let mut stage = Stage::start(Options { round, ..committee_of(4) }).await;
@@ -141,7 +175,7 @@ async fn members_whose_data_is_older_than_their_mirrors_do_not_vouch() {
     for member in old.repeat(3) {
         stage.till.confirm_by(1, 100, Route::Pinned(member)).await;
     }
-    stage.cluster.kill_ledger().await;
+    power_off(&mut stage).await;
     for member in old {
         stage.hit(Action::RollbackDisk, member).await;
     }

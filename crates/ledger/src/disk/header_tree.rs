@@ -12,7 +12,7 @@ use std::{
 };
 
 use larkspur_proof::{
-    Digest, Header, Height,
+    Digest, Height,
     codec::Codec,
     merkle::{self, History},
 };
@@ -96,7 +96,7 @@ fn bytes_of_tree(leaves: u64) -> u64 {
 
 #[cfg(test)]
 mod tests {
-    use larkspur_proof::fixtures::Fixture;
+    use larkspur_proof::{Header, fixtures::Fixture};
 
     use super::*;
 

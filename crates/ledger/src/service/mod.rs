@@ -11,6 +11,7 @@ mod http;
 mod inbox_shares;
 mod inclusion;
 mod json;
+mod member_clocks;
 mod posting;
 mod progress;
 mod pruning;
@@ -19,11 +20,13 @@ mod recent_slots;
 mod release;
 mod restore;
 mod rollback;
+mod run_note;
 mod telling;
 mod witnesses;
 mod writer;
 
 use std::{
+    path::Path,
     sync::{Arc, Mutex},
     time::Duration,
 };
@@ -53,6 +56,7 @@ use self::{
     assignments::Assignments,
     capacity::Capacity,
     clock::Reading,
+    member_clocks::MemberClocks,
     recent_slots::RecentSlots,
     release::Release,
     witnesses::Witnesses,
@@ -163,6 +167,7 @@ impl Service {
         let ledger = Ledger {
             capacity: Capacity::new(),
             witnesses,
+            member_clocks: writer.member_clocks.clone(),
             release,
             held_bytes: Semaphore::new(Inbox::MAX_BYTES).into(),
             committees: writer.committees(),
@@ -189,6 +194,23 @@ impl Service {
             has_test_controls: false,
             pruning: None,
         })
+    }
+
+    /// Goes on from the run note at `path`, and keeps that for the next start (G22j). It must be outside
+    /// whatever is restored with the directories. It blocks.
+    pub fn with_run_note(mut self, path: &Path) -> Result<Self, ServiceError> {
+        let mut note = self.ledger.release.note.open(path).unwrap_or_else(|error| {
+            tracing::warn!(%error, file = %path.display(), "going on without a run note");
+            Default::default()
+        });
+        // Abandoned copies (G22c): the operator has chosen these directories, whichever ran last.
+        if self.ledger.disowned_through > Round(0) {
+            note = Default::default();
+        }
+        if !self.writer.resume(&note)? {
+            self.ledger.witnesses.resume(&note);
+        }
+        Ok(self)
     }
 
     /// Serves `/stall` and `/resume` on the admin port, with which any caller stops settlement.
@@ -243,6 +265,7 @@ impl Service {
                 _ = join(ledger.report_witnesses(), ledger.close_rounds(on_schedule_ms)) => {}
                 _ = ledger.release_without_quorum() => {}
                 () = ledger.watch_catch_up() => {}
+                () = ledger.keep_run_note() => {}
                 () = ledger.take_from_archives().boxed() => {}
                 () = ledger.prune(pruning) => {}
                 () = ledger.tick_while_in_doubt() => {}
@@ -272,6 +295,7 @@ struct Ledger {
     key: SecretKey,
     round_length: Duration,
     witnesses: Witnesses,
+    member_clocks: Arc<MemberClocks>,
     release: Release,
     /// Room for forced transactions that are kept through the wait after a start (G22b).
     held_bytes: Arc<Semaphore>,

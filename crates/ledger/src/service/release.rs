@@ -18,7 +18,7 @@ use tokio::{
     time::{Instant, timeout},
 };
 
-use super::{Ledger, witnesses::Call};
+use super::{Ledger, run_note::NoteFile, witnesses::Call};
 use crate::draft::StartNumber;
 
 /// The wait is made of this many steps, so that a pause of the ledger uses up only one.
@@ -96,6 +96,7 @@ impl Members {
 pub(super) struct Release {
     members: Mutex<Members>,
     released: watch::Sender<Position>,
+    pub(super) note: NoteFile,
     /// See [`StartNumber::start`].
     start: u64,
     /// The last number of this start that a quorum has synced, or 0. It changes under the lock of `members`.
@@ -108,6 +109,7 @@ impl Release {
         Self {
             members: Members::new(committee, expects_all, 0).into(),
             released: watch::Sender::new(end_of(Round(0))),
+            note: NoteFile::default(),
             start: rand::random(),
             rank: watch::Sender::new(0),
         }
@@ -142,6 +144,9 @@ impl Release {
     }
 
     pub(super) fn raise(&self, to: Position) {
+        if to > self.position() {
+            self.note.update(|note| note.released = note.released.max(to));
+        }
         self.released.send_if_modified(|it| std::mem::replace(it, to.max(*it)) < to);
     }
 
@@ -212,9 +217,13 @@ impl Ledger {
         let mut released = self.release.subscribe();
         tokio::select! {
             biased;
-            _ = released.wait_for(|&it| it >= end) => Ok(()),
-            () = self.commands.closed() => Err(Code::ShuttingDown.into()),
+            _ = released.wait_for(|&it| it >= end) => {}
+            () = self.commands.closed() => return Err(Code::ShuttingDown.into()),
         }
+        if end.offset > 0 {
+            self.release.note.update(|note| note.promised = note.promised.max(end));
+        }
+        Ok(())
     }
 
     /// The last round before a position that is `released`, for an answer that cannot wait.

@@ -2,8 +2,7 @@
 //! must work while the committee is silent.
 
 use std::{
-    cmp::Reverse,
-    sync::{Arc, Mutex, OnceLock},
+    sync::{Arc, OnceLock},
     time::{Duration, SystemTime},
 };
 
@@ -17,8 +16,8 @@ use tokio::{
 
 use super::{
     LONGEST_CATCH_UP_WAIT, Ledger,
-    clock::Reading,
     rollback::Shown,
+    run_note::Note,
     writer::{Command, Turnout},
 };
 use crate::{
@@ -34,7 +33,6 @@ const HURRIED_START_DELAY: Duration = Duration::from_secs(20);
 /// Waits are counted in steps of this length. A step counts for twice that at most, so a pause of the
 /// ledger, during which it hears nobody, does not use them up.
 const STEP: Duration = Duration::from_millis(50);
-const NO_PANIC: &str = "nothing panics while the lock is held";
 
 /// The longest waits for members, apart from that after a start.
 #[derive(Clone, Copy, Debug)]
@@ -75,6 +73,8 @@ impl Call {
 struct Start {
     /// How long the ledger has listened so far.
     listened: Duration,
+    /// How long it had listened in earlier starts.
+    listened_before: Duration,
     /// How long it listens if no quorum vouches.
     longest: Duration,
     /// The epoch whose members are counted, and their quorum (G26).
@@ -104,8 +104,6 @@ pub(super) struct Witnesses {
     /// How long the wait took, once it is over.
     waited: watch::Sender<Option<Duration>>,
     start: watch::Sender<Start>,
-    /// By member number: the least by which its tokens have been behind the wall clock, during the wait.
-    clock_leads_ms: Mutex<Vec<Option<u64>>>,
 }
 
 impl Witnesses {
@@ -124,6 +122,7 @@ impl Witnesses {
             waited: watch::Sender::new(signing_delay.is_zero().then_some(Duration::ZERO)),
             start: watch::Sender::new(Start {
                 listened: Duration::ZERO,
+                listened_before: Duration::ZERO,
                 longest: signing_delay,
                 epoch: committee.epoch(),
                 quorum: committee.quorum(),
@@ -133,19 +132,29 @@ impl Witnesses {
                 certified: Height(0),
                 in_later_epoch: MemberSet::default(),
             }),
-            clock_leads_ms: Mutex::new(vec![None; committee.size()]),
         }
     }
 
     fn seat(&self, committee: &Committee) {
-        let mut leads = self.clock_leads_ms.lock().expect(NO_PANIC);
-        if self.start.borrow().epoch < committee.epoch() {
-            *leads = vec![None; committee.size()];
-            self.start.send_modify(|start| {
+        self.start.send_if_modified(|start| {
+            let is_new = start.epoch < committee.epoch();
+            if is_new {
                 (start.epoch, start.quorum) = (committee.epoch(), committee.quorum());
                 (start.called, start.vouching, start.in_later_epoch) = Default::default();
-            });
-        }
+            }
+            is_new
+        });
+    }
+
+    /// Counts the waits of earlier starts on these directories (G22j).
+    pub(super) fn resume(&self, note: &Note) {
+        self.start.send_modify(|start| start.listened_before = note.waited(self.signing_delay));
+    }
+
+    /// How long this start and earlier ones have listened. `None` once the wait is over.
+    pub(super) fn listened(&self) -> Option<Duration> {
+        let start = *self.start.borrow();
+        self.is_starting().then(|| start.listened_before + start.listened)
     }
 
     /// The clock is read only for the first draft, as it is often wrong while a machine boots.
@@ -162,10 +171,6 @@ impl Witnesses {
     /// The members of the ledger's committee that have called since the start.
     pub(super) fn called(&self) -> MemberSet {
         self.start.borrow().called
-    }
-
-    fn quorum(&self) -> usize {
-        self.start.borrow().quorum
     }
 
     /// Resolves once the ledger may sign something new.
@@ -186,10 +191,12 @@ impl Witnesses {
         let shortest = SHORTEST_START_DELAY.min(self.round_length / 2);
         loop {
             let start = *self.start.borrow();
-            if start.listened >= start.longest {
+            let may_shorten = start.listened >= shortest && !start.is_doubted;
+            let before = if may_shorten { start.listened_before } else { Duration::ZERO };
+            if before + start.listened >= start.longest {
                 break give_up();
             }
-            if start.listened >= shortest && start.vouching >= start.quorum && !start.is_doubted {
+            if may_shorten && start.vouching >= start.quorum {
                 break;
             }
             let counted = step(start.longest - start.listened).await;
@@ -242,26 +249,6 @@ impl Witnesses {
             }
             false
         });
-    }
-
-    /// Notes a member's clock. If that changes how far a quorum's are behind at least, it calls `report`.
-    fn note_clock(&self, epoch: u64, member: MemberId, lead_ms: u64, report: impl FnOnce(u64)) {
-        let mut leads = self.clock_leads_ms.lock().expect(NO_PANIC);
-        if epoch != self.start.borrow().epoch {
-            return;
-        }
-        let of_quorum = |leads: &[Option<u64>]| {
-            let mut known = Vec::from_iter(leads.iter().flatten().copied());
-            known.sort_unstable_by_key(|&lead_ms| Reverse(lead_ms));
-            known.get(self.quorum() - 1).copied()
-        };
-        let (before, least) = (of_quorum(&leads), &mut leads[member.index()]);
-        // The least, since a call can be delayed or replayed.
-        *least = Some(least.map_or(lead_ms, |least| least.min(lead_ms)));
-        // Under the lock, so that the reports stay in order.
-        if let Some(now) = of_quorum(&leads).filter(|&now| Some(now) != before) {
-            report(now);
-        }
     }
 }
 
@@ -318,15 +305,12 @@ impl Ledger {
         witnesses.until(is_quorum).await
     }
 
-    /// During the wait after a start, members' tokens tell the time (G25), however wrong the clock is.
-    pub(super) async fn compare_clocks(&self, caller: Caller) {
-        if self.witnesses.is_starting()
-            && let Caller::Member { epoch, member, time_ms } = caller
-            && let Ok(room) = self.commands.reserve().await
-            && let lead_ms = Reading::now().wall_ms.saturating_sub(time_ms)
-        {
-            self.witnesses
-                .note_clock(epoch, member, lead_ms, |it| room.send(Command::MembersBehind(it)));
+    /// Members' tokens tell the time (G25), however wrong the clock is.
+    pub(super) async fn compare_clocks(&self, committee: &Committee, caller: Caller) {
+        let Caller::Member { member, time_ms, .. } = caller else { return };
+        self.member_clocks.note(committee, member, time_ms);
+        if self.witnesses.is_starting() {
+            _ = self.commands.send(Command::CompareClocks).await;
         }
     }
 

@@ -145,7 +145,7 @@ async fn damage_to_what_was_answered_for_stops_the_start() {
         |ledger| edit_both(ledger, "forced", |bytes| *bytes.iter_mut().nth_back(200).unwrap() ^= 1),
         |ledger| edit_both(ledger, "forced", Vec::clear),
         |ledger| edit_both(ledger, "rounds", |bytes| bytes[LABEL_BYTES + 20] ^= 1),
-        |ledger| edit_both(ledger, "headers", |bytes| bytes[LABEL_BYTES + 20] ^= 1),
+        |ledger| edit_both(ledger, "headers", |bytes| bytes.truncate(LABEL_BYTES + 20)),
         |ledger| ledger.copies("batches").iter().for_each(|it| fs::remove_dir_all(it).unwrap()),
     ];
     for damage in damages {

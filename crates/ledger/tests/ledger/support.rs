@@ -48,6 +48,8 @@ pub struct TestLedger {
     pub disowned_through: Round,
     pub min_free_disk_bytes: u64,
     pub always_assigns: bool,
+    /// Otherwise each start is as on another machine.
+    pub keeps_run_note: bool,
     pub archives: Archives,
     pub dirs: Directories,
     dir: tempfile::TempDir,
@@ -78,6 +80,7 @@ impl TestLedger {
             disowned_through: Round(0),
             min_free_disk_bytes: 0,
             always_assigns: false,
+            keeps_run_note: false,
             archives: Archives::from_iter([]),
             dirs,
             dir,
@@ -103,7 +106,10 @@ impl TestLedger {
 
     pub fn open(&self) -> Result<Service, ServiceError> {
         let pruning = Pruning { copies: NonZero::<usize>::MIN, retention_seconds: 1 };
-        let service = Service::open(self.config())?.with_waits(self.waits);
+        let mut service = Service::open(self.config())?.with_waits(self.waits);
+        if self.keeps_run_note {
+            service = service.with_run_note(&self.file("run-note"))?;
+        }
         Ok(service.with_archives(self.archives.clone(), pruning))
     }
 

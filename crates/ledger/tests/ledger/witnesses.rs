@@ -233,18 +233,6 @@ async fn a_ledger_that_has_restarted_tells_of_a_receipt_from_before() {
     assert_eq!(ForcedReceipt::from_bytes(told.receipt).map(|it| it.id).ok(), Some(*forced.id()));
 }
 
-/// A round is overdue in each of its runs, but none lasts for the usual wait.
-#[tokio::test]
-#[should_panic(expected = "no round has closed")]
-async fn known_issue_a_ledger_that_keeps_restarting_closes_no_round() {
-    let (mut ledger, _) = restarted(Duration::from_secs(20)).await;
-    for _ in 0..3 {
-        tokio::time::sleep(ledger.round_length).await;
-        ledger.restart();
-    }
-    assert!(ledger.metric("round").await > 1, "no round has closed");
-}
-
 #[tokio::test]
 async fn a_certified_header_of_an_unknown_round_prolongs_the_wait_and_stops_nothing() {
     let (began, longest) = (Instant::now(), 4 * A_WHILE);
@@ -631,6 +619,40 @@ async fn at_a_start_only_a_quorum_of_members_tells_the_ledger_that_its_clock_is_
             call_at(&ledger, member, now_ms() - minutes * 60_000, request).await.unwrap();
         }
         assert_eq!(ledger.force(&ledger.fixture.transaction(0, now_ms() - 60_000)).await, forced);
+    }
+}
+
+#[tokio::test]
+async fn a_ledger_whose_clock_is_ahead_of_a_quorums_does_not_say_expired_early() {
+    let ledger = TestLedger::new();
+    for member in 0..3 {
+        call_at(&ledger, member, now_ms() - 240_000, Default::default()).await.unwrap();
+    }
+    for (age_ms, code) in [(1, Code::ClockAhead), (241_000, Code::Expired)] {
+        assert_eq!(
+            ledger.force(&ledger.fixture.transaction(0, now_ms() - 50_000 - age_ms)).await,
+            Err(code)
+        );
+    }
+}
+
+/// Its last round closed an hour before its start, by its clock.
+#[tokio::test]
+async fn a_ledger_whose_clock_nobody_has_confirmed_does_not_say_expired() {
+    let mut ledger = TestLedger::new();
+    let mut state = larkspur_ledger::LedgerState::new(ledger.fixture.committee.clone());
+    let round = state.close(now_ms() - 3_600_000, &ledger.fixture.ledger).round;
+    for member in 0..3 {
+        call(&ledger, member, seen(&round)).await.unwrap();
+    }
+    eventually("it catches up", async || ledger.metric("catching_up").await == 0).await;
+    ledger.round_length = Duration::from_secs(60);
+    ledger.restart();
+    for (age_ms, code) in [(60_000, Code::Stalled), (7_200_000, Code::Expired)] {
+        assert_eq!(
+            ledger.force(&ledger.fixture.transaction(0, now_ms() - age_ms)).await,
+            Err(code)
+        );
     }
 }
 

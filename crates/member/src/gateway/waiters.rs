@@ -12,7 +12,6 @@ use std::{
 
 use hashbrown::{HashMap, hash_map::Entry};
 use larkspur_api::{Code, Refusal};
-use larkspur_chain::rules::LOG_TIME_AHEAD_MS;
 use larkspur_logserver::log::{Head, Log};
 use larkspur_proof::{Batch, CertificateKind, Committee, Transaction, TxId};
 use larkspur_protocol::EarlyBatch;
@@ -292,12 +291,12 @@ impl Table {
     }
 }
 
-/// Refuses tickets, each with its expiry. The code `expired` needs this member's clock to agree, to
-/// within the error that voters allow log time (V7). Otherwise only log time bars the transaction.
+/// Refuses tickets, each with its expiry. The code `expired` needs this member's clock to agree.
+/// Otherwise only log time bars the transaction.
 fn refuse_late(mut tickets: Vec<(u64, Ticket)>, code: Code, head: Head) {
     if code == Code::Expired && !tickets.is_empty() {
-        let latest_ms = now_ms().saturating_add(LOG_TIME_AHEAD_MS);
-        let unexpired = tickets.extract_if(.., |(expiry_ms, _)| *expiry_ms >= latest_ms);
+        let now_ms = now_ms();
+        let unexpired = tickets.extract_if(.., |(expiry_ms, _)| *expiry_ms > now_ms);
         let message = format!(
             "Log time is ahead of this member's clock: it takes no expiry before Unix time {} ms.",
             head.log_time_ms

@@ -302,8 +302,7 @@ async fn stopping_answers_everyone_who_waits() {
 
 /// A leader moves log time to the close of a round, which a fast ledger dates ahead of every member's clock.
 #[tokio::test]
-#[should_panic(expected = "a live transaction is called expired")]
-async fn known_issue_a_member_says_expired_early_while_log_time_is_a_little_ahead() {
+async fn a_member_does_not_say_expired_early_while_log_time_is_a_little_ahead() {
     let mut rig = Rig::new();
     let now_ms = || std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
     // An answer that comes after the expiry shows nothing, and is asked for again.

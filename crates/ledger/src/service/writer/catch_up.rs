@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, fmt, time::Instant};
 use larkspur_chain::slots::is_inbox_of;
 use larkspur_proof::{Batch, FinalRound, Header, Height, Inbox, Position, Round, Transaction};
 
-use super::{InboxShares, Writer};
+use super::{InboxShares, Note, Writer};
 use crate::{
     disk::DiskError,
     excerpt::{Excerpt, SignedSlots, Wanted},
@@ -46,11 +46,20 @@ pub(in crate::service) struct Offer {
 pub(super) struct CatchUp {
     /// The newest that it has been shown, as on disk. Only drafts take the directories past it.
     pub(super) target: Seen,
+    /// It must also come as far as the receipts of the last run (G22j).
+    promised: Position,
     /// Whether it has ever come to a stop, after which it takes drafts also before the target.
     pub(super) has_had_lull: bool,
     /// Rounds that wait for earlier ones, for their transactions, or for the batches that they settle.
     /// There are no more than the directories lack.
     rounds: BTreeMap<Round, FinalRound>,
+}
+
+impl CatchUp {
+    /// It does not end before this position.
+    fn end(&self) -> Position {
+        self.target.next_slot().max(self.promised)
+    }
 }
 
 impl Writer {
@@ -81,6 +90,18 @@ impl Writer {
     /// Takes the directories for an old copy, on the operator's word (G29).
     pub(in crate::service) fn begin_catch_up(&mut self) -> Result<(), DiskError> {
         self.raise_target(Seen::default())
+    }
+
+    /// Whether the last run had released more than the directories have. If so, they must catch up.
+    pub(super) fn catch_up_with(&mut self, note: &Note) -> Result<bool, DiskError> {
+        let (has, released) = (self.state.next_slot(), note.released);
+        if released <= has {
+            return Ok(false);
+        }
+        tracing::error!(%has, %released, "the directories are an old copy: catching up");
+        self.begin_catch_up()?;
+        self.catch_up.iter_mut().for_each(|it| it.promised = note.promised);
+        Ok(true)
     }
 
     /// Whether `shown` is beyond all that the directories have. If so, they must catch up with it.
@@ -157,7 +178,7 @@ impl Writer {
     pub(super) fn lack(&self) -> Option<Lack> {
         let (next, posted) = (self.state.next_slot(), self.state.posted().height);
         let drafted = self.chosen_draft().map(|it| it.end).unwrap_or_default();
-        let end = self.catch_up.as_ref()?.target.next_slot().max(drafted);
+        let end = self.catch_up.as_ref()?.end().max(drafted);
         Some(match self.next_round() {
             _ if next >= end => Lack::Members,
             Some((round, _)) if round.header.settled_height > posted => Lack::Batch(posted.next()),
@@ -173,7 +194,7 @@ impl Writer {
         let (slot, is_in_lull) = (self.state.next_slot(), self.is_in_lull());
         let Some(catch_up) = &mut self.catch_up else { return Ok(None) };
         catch_up.has_had_lull |= is_in_lull;
-        if is_waiting || slot < catch_up.target.next_slot() {
+        if is_waiting || slot < catch_up.end() {
             let mut round = slot.round;
             while catch_up.rounds.contains_key(&round) {
                 round = round.next();

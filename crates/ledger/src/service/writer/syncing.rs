@@ -89,7 +89,10 @@ impl Writer {
         let now = self.read_clock();
         self.clock.time_ms(&self.state, now);
         let doubts = self.clock.is_in_doubt();
-        self.tip.send_if_modified(|tip| std::mem::replace(&mut tip.doubts_clock, doubts) != doubts);
+        self.tip.send_if_modified(|tip| {
+            (tip.time, tip.is_time_known) = (self.clock.believed, self.clock.is_known());
+            std::mem::replace(&mut tip.doubts_clock, doubts) != doubts
+        });
         answers.into_iter().for_each(|send| send());
         Ok(())
     }

@@ -130,14 +130,16 @@ class LedgerStatus(_message.Message):
     def __init__(self, posted_height: _Optional[int] = ..., final_round: _Optional[bytes] = ..., settled_ahead: _Optional[int] = ..., round_ms: _Optional[int] = ..., damaged_from: _Optional[int] = ..., damaged_count: _Optional[int] = ..., assigning: _Optional[bool] = ...) -> None: ...
 
 class Signed(_message.Message):
-    __slots__ = ("final_round", "receipt", "complete")
+    __slots__ = ("final_round", "receipt", "complete", "start_number")
     FINAL_ROUND_FIELD_NUMBER: _ClassVar[int]
     RECEIPT_FIELD_NUMBER: _ClassVar[int]
     COMPLETE_FIELD_NUMBER: _ClassVar[int]
+    START_NUMBER_FIELD_NUMBER: _ClassVar[int]
     final_round: bytes
     receipt: bytes
     complete: bool
-    def __init__(self, final_round: _Optional[bytes] = ..., receipt: _Optional[bytes] = ..., complete: _Optional[bool] = ...) -> None: ...
+    start_number: bytes
+    def __init__(self, final_round: _Optional[bytes] = ..., receipt: _Optional[bytes] = ..., complete: _Optional[bool] = ..., start_number: _Optional[bytes] = ...) -> None: ...
 
 class Excerpt(_message.Message):
     __slots__ = ("final_rounds", "signed_slots")

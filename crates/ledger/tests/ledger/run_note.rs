@@ -1,0 +1,98 @@
+//! What one run of the ledger tells the next on the same machine (G22j).
+
+use std::{fs, time::Duration};
+
+use larkspur_proof::Round;
+use tokio::time::{sleep, timeout};
+
+use crate::{
+    snapshot::Snapshot,
+    support::{Proven::*, *},
+    witnesses::call,
+};
+
+/// Time for an answer that must not come.
+const A_WHILE: Duration = Duration::from_secs(1);
+
+fn noting() -> TestLedger {
+    let mut ledger = TestLedger::new();
+    ledger.keeps_run_note = true;
+    ledger.restart();
+    ledger
+}
+
+async fn call_as_a_quorum(ledger: &TestLedger) {
+    for member in 0..3 {
+        call(ledger, member, Default::default()).await.unwrap();
+    }
+}
+
+/// A round is overdue in each of its runs, but none lasts for the usual wait.
+#[tokio::test]
+#[cfg(target_os = "linux")]
+async fn a_ledger_that_keeps_restarting_closes_rounds() {
+    // With a wait of 5 s, no run before has finished its wait, as after a boot.
+    for (wait_s, has_run) in [(3_600, true), (5, false)] {
+        let mut ledger = if has_run { noting() } else { TestLedger::new() };
+        ledger.close().await;
+        (ledger.round_length, ledger.signing_delay) = (A_WHILE / 4, wait_s * A_WHILE);
+        ledger.keeps_run_note = true;
+        eventually("no round has closed", async || {
+            ledger.restart();
+            sleep(2 * ledger.round_length).await;
+            ledger.metric("round").await > 1
+        })
+        .await;
+    }
+}
+
+#[tokio::test]
+async fn old_copies_give_no_slot_again_though_no_witness_has_seen_its_receipt() {
+    let mut ledger = noting();
+    let (old, [first, second]) = (Snapshot::of(&ledger), ledger.transactions());
+    ledger.force(&first).await.unwrap();
+    let current = Snapshot::of(&ledger);
+    old.put_back(&mut ledger);
+    for _ in 0..2 {
+        ledger.restart();
+        assert!(timeout(A_WHILE, ledger.force(&second)).await.is_err(), "with no witness");
+        call_as_a_quorum(&ledger).await;
+        assert!(timeout(A_WHILE, ledger.force(&second)).await.is_err(), "with a quorum");
+    }
+    current.put_back(&mut ledger);
+    ledger.start().unwrap();
+    assert_eq!(ledger.force(&second).await, Ok(Receipt(at(1, 1))));
+
+    old.put_back(&mut ledger);
+    ledger.disowned_through = Round(1);
+    ledger.start().unwrap();
+    assert_eq!(ledger.force(&second).await, Ok(Receipt(at(1, 0))));
+}
+
+#[tokio::test]
+async fn old_copies_that_lack_only_rounds_wait_for_a_quorum_and_no_operator() {
+    let mut ledger = noting();
+    let (old, [forced]) = (Snapshot::of(&ledger), ledger.transactions());
+    ledger.close().await;
+    old.put_back(&mut ledger);
+    ledger.start().unwrap();
+    assert!(timeout(A_WHILE, ledger.force(&forced)).await.is_err());
+    call_as_a_quorum(&ledger).await;
+    assert_eq!(ledger.force(&forced).await, Ok(Receipt(at(1, 0))));
+}
+
+#[tokio::test]
+async fn a_note_that_is_damaged_or_a_link_stops_nothing_and_no_link_is_followed() {
+    let mut ledger = noting();
+    let [note, other] = ["run-note", "other"].map(|name| ledger.file(name));
+    ledger.stop();
+    fs::write(&note, [1; 200]).unwrap();
+    ledger.start().unwrap();
+    ledger.close().await;
+    ledger.stop();
+    fs::remove_file(&note).and_then(|()| fs::write(&other, "kept")).unwrap();
+    std::os::unix::fs::symlink(&other, note).unwrap();
+    ledger.start().unwrap();
+    ledger.close().await;
+    assert_eq!(fs::read(other).unwrap(), b"kept");
+}
