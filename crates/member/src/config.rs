@@ -298,15 +298,27 @@ impl Config {
         self.archives.iter().map(open).collect()
     }
 
-    /// Where to dial a member. Members are numbered afresh in each epoch, so a number stands for the
-    /// member of the `first` committee, for as long as that keeps its name and address.
+    /// Where to dial a member.
     pub(crate) fn address_of(&self, first: &Committee, peer: &MemberEntry) -> String {
+        let own = Self::dial_keys(first, peer).iter().find_map(|key| self.dial.get(key));
+        own.unwrap_or(&peer.peer_address).clone()
+    }
+
+    /// The keys of `dial` that stand for no member of `committee`.
+    pub(crate) fn unused_dial_keys(&self, first: &Committee, committee: &Committee) -> Vec<String> {
+        let members = committee.file().members.iter();
+        let used = Vec::from_iter(members.flat_map(|peer| Self::dial_keys(first, peer)));
+        self.dial.keys().filter(|key| !used.contains(key)).cloned().collect()
+    }
+
+    /// The keys that would stand for a member. Members are numbered afresh in each epoch, so a number
+    /// stands for the member of the `first` committee, for as long as that keeps its name and address.
+    fn dial_keys(first: &Committee, peer: &MemberEntry) -> Vec<String> {
         let is_same =
             |it: &MemberEntry| it.name == peer.name && it.peer_address == peer.peer_address;
         let number = first.file().members.iter().position(is_same).map(|it| it.to_string());
-        let name = Some(&peer.name).filter(|name| name.parse::<u8>().is_err());
-        let own = name.into_iter().chain(&number).find_map(|key| self.dial.get(key));
-        own.unwrap_or(&peer.peer_address).clone()
+        let name = Some(peer.name.clone()).filter(|name| name.parse::<u8>().is_err());
+        name.into_iter().chain(number).collect()
     }
 
     pub(crate) fn load_tls(&self) -> Result<Option<Tls>, TlsError> {

@@ -171,6 +171,17 @@ async fn a_member_says_why_it_cannot_dial_and_takes_a_new_address_on_sighup() {
     stage.finish().await;
 }
 
+#[tokio::test]
+async fn a_member_warns_of_a_dial_entry_that_names_nobody() {
+    let (mut stage, member) = (Stage::start(committee_of(4)).await, MemberId(0));
+    let address = format!("127.0.0.1:{}", peer_port(&stage, MemberId(3)));
+    let entries = ["3", "4", "member-3", "membre-3"].map(|key| (key.into(), address.clone()));
+    stage.configure(member, |config| config.dial.extend(entries));
+    hang_up(stage.pid(member));
+    until_logged(&stage, member, &["WARN", "no member", r#"["4", "membre-3"]"#]).await;
+    stage.hit(Action::Kill, member).await;
+}
+
 /// Writes a certificate for 127.0.0.1 that expires in `year` to `cert`, with its `key`, and adds it to
 /// `roots`.
 fn write_certificate(dir: &Path, year: i32) {
