@@ -487,6 +487,17 @@ fn joining_again_does_not_ignore_another_directory() {
 }
 
 #[test]
+fn a_member_whose_keys_come_from_a_command_can_join_again() {
+    let more = format!(
+        r#"{JOIN_ALDER} --empty-disk
+         mv alder/member.key vault
+         sed -i -e '/^key_command/d' -e "1i key_command = ['cat', '$PWD/vault']" alder/member.toml
+         {JOIN_ALDER} --empty-disk"#
+    );
+    follow_guide(CHECKED, &more);
+}
+
+#[test]
 fn an_assembler_who_swaps_a_key_or_an_address_is_caught() {
     follow_guide(
         CHECKED,

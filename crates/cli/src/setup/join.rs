@@ -10,7 +10,7 @@ use std::{
 use anyhow::anyhow;
 use futures::future::join_all;
 use larkspur_client::{Client, Code, Error, Options};
-use larkspur_member::{Config, Keys};
+use larkspur_member::{Config, KeyRing, Keys};
 use larkspur_proof::{Committee, Digest, Height};
 use serde_json::json;
 
@@ -77,8 +77,12 @@ pub struct Args {
 pub fn run(args: &Args, output: Output) -> Result {
     let committee = committee::load(&args.committee)?;
     require_fingerprint(&committee, &args.committee, args.fingerprint)?;
-    let key = args.dir.join("member.key");
-    let keys = Keys::load(&key).advise("pass the directory of `larkspur setup member`")?;
+    let (key, path) = (args.dir.join("member.key"), args.dir.join("member.toml"));
+    let keys = match path.exists() {
+        true => KeyRing::load(&load_config(&path)?).map(|ring| ring.current().clone()),
+        false => Keys::load(&key),
+    };
+    let keys = keys.advise("pass the directory of `larkspur setup member`")?;
     larkspur_member::require_first(&committee)?;
     let me = keys.first_seat(&committee);
     if me.is_none() && !args.standby {
@@ -91,7 +95,6 @@ pub fn run(args: &Args, output: Output) -> Result {
         require_unused((&key, &keys), &committee)?;
     }
 
-    let path = args.dir.join("member.toml");
     let config = configure(args, &path, &committee)?;
     if args.empty_disk {
         if permit::exists(&key) {
@@ -164,6 +167,10 @@ async fn has_had_a_seat(keys: &Keys, first: &Arc<Committee>) -> Result<bool> {
     Ok(known.all().iter().any(|committee| keys.member_in(committee).is_some()))
 }
 
+fn load_config(path: &Path) -> Result<Config> {
+    Config::load(path).advise("see docs/operate/configuration.md")
+}
+
 /// Keeps the files that are there, so an operator may write its own, or try again.
 fn configure(args: &Args, path: &Path, committee: &Committee) -> Result<Config> {
     if !path.exists() {
@@ -177,7 +184,7 @@ fn configure(args: &Args, path: &Path, committee: &Committee) -> Result<Config> 
         config.clients.anonymous_kib_per_second = Some(ANONYMOUS_KIB_PER_SECOND);
         create(path, &config.to_toml()?)?;
     }
-    let config = Config::load(path).advise("see docs/operate/configuration.md")?;
+    let config = load_config(path)?;
     for (flag, given, used) in
         [("data", &args.data, Some(&config.data)), ("mirror", &args.mirror, config.mirror.as_ref())]
     {
