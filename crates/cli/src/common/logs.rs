@@ -3,10 +3,11 @@
 use std::{
     env,
     io::{self, IsTerminal, Write},
+    sync::{Arc, OnceLock},
 };
 
 use anyhow::{Context, ensure};
-use tracing_appender::non_blocking::{NonBlocking, NonBlockingBuilder, WorkerGuard};
+use tracing_appender::non_blocking::{ErrorCounter, NonBlocking, NonBlockingBuilder, WorkerGuard};
 use tracing_subscriber::{EnvFilter, filter::LevelFilter, fmt::writer::BoxMakeWriter};
 
 use super::{Advise, Result};
@@ -31,7 +32,10 @@ pub enum Stderr {
 impl Stderr {
     pub fn queued() -> Self {
         let builder = NonBlockingBuilder::default().thread_name("logs");
-        let (queue, _flush) = builder.buffered_lines_limit(WAITING_LINES).finish(io::stderr());
+        let dropped = Arc::<OnceLock<_>>::default();
+        let output = ReportsDrops { dropped: dropped.clone(), reported: 0 };
+        let (queue, _flush) = builder.buffered_lines_limit(WAITING_LINES).finish(output);
+        dropped.get_or_init(|| queue.error_counter());
         Self::Queued { queue, _flush }
     }
 
@@ -65,6 +69,27 @@ impl Stderr {
     }
 }
 
+/// The stderr of the thread that writes a node's logs, which flushes it whenever no line waits.
+struct ReportsDrops {
+    dropped: Arc<OnceLock<ErrorCounter>>,
+    reported: usize,
+}
+
+impl Write for ReportsDrops {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        io::stderr().write(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        let lines = self.dropped.get().map_or(0, ErrorCounter::dropped_lines) - self.reported;
+        if lines > 0 {
+            self.reported += lines;
+            tracing::warn!(lines, "log lines were dropped, as their reader did not keep up");
+        }
+        Ok(())
+    }
+}
+
 /// The library would take a misspelt level for a module's name, and then log nothing else. So a
 /// module needs its level, and the others stay at `info` unless a level is given for them.
 fn filter(chosen: &str) -> anyhow::Result<EnvFilter> {
@@ -81,6 +106,11 @@ fn filter(chosen: &str) -> anyhow::Result<EnvFilter> {
 
 #[cfg(test)]
 mod tests {
+    use std::{
+        io::{BufRead, BufReader},
+        process::{Command, Stdio},
+    };
+
     use super::*;
 
     #[test]
@@ -92,6 +122,30 @@ mod tests {
             let levels = Vec::from_iter(filter.split(',').filter(|it| !it.contains('=')));
             assert_eq!(levels, [level], "{chosen}");
         }
+    }
+
+    /// It runs itself again, as a process with logs of its own.
+    #[test]
+    fn dropped_lines_are_counted_in_the_log() {
+        const IS_CHILD: &str = "LOGS_TOO_MUCH";
+        if env::var_os(IS_CHILD).is_some() {
+            let (stderr, blocked) = (Stderr::queued(), io::stderr().lock());
+            assert!(stderr.install_logs(LogFormat::Text).is_ok());
+            (0..2 * WAITING_LINES).for_each(|_| tracing::warn!("a line"));
+            drop(blocked);
+            // Until the parent has read enough.
+            io::read_to_string(io::stdin()).unwrap();
+            return;
+        }
+        let mut child = Command::new(env::current_exe().unwrap());
+        child.arg("dropped_lines_are_counted").env(IS_CHILD, "1").env_remove("LARKSPUR_LOG");
+        let child = child.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::piped());
+        let mut child = child.spawn().unwrap();
+        let mut lines =
+            BufReader::new(child.stderr.take().unwrap()).lines().map(|it| it.unwrap()).enumerate();
+        let (kept, report) = lines.find(|(_, line)| !line.contains("a line")).unwrap();
+        child.wait().unwrap();
+        assert!(report.ends_with(&format!("lines={}", 2 * WAITING_LINES - kept)), "{report}");
     }
 
     #[test]
