@@ -137,8 +137,10 @@ export class Failover {
   async #endPass(): Promise<void> {
     if (this.#failures.size === 0 || (this.#own && !this.#lag.isSilent)) return;
     if (!this.#others.every((url) => this.#failures.has(url))) return;
+    // Any number of retired members may be faulty.
+    const failures = this.members.all.flatMap((url) => this.#failures.get(url) ?? []);
     for (const lasting of ["pruned", "unknown_path"]) {
-      const refusals = [...this.#failures.values()].filter(({ code }) => code === lasting);
+      const refusals = failures.filter(({ code }) => code === lasting);
       if (refusals.length >= this.members.weakQuorum) throw refusals[0];
     }
     this.#failures.clear();

@@ -16,6 +16,8 @@ const MAX_LINE_CHARS = 23 << 20;
 const MAX_ANSWER_CHARS = 1 << 20;
 /** Room for the proofs of all that one request can hold. */
 const MAX_LIST_CHARS = 4 << 20;
+/** Far more values than any answer has. Millions would take `JSON.parse` seconds, and gigabytes. */
+const MAX_VALUES = 100_000;
 
 export type Json = Record<string, unknown>;
 
@@ -101,12 +103,22 @@ async function* chunks(response: HttpResponse): AsyncGenerator<string, void> {
 }
 
 export function parseJson(text: string): Json {
+  if (hasTooManyValues(text)) throw new Refusal("internal", "The answer has too many values.");
   try {
     if (text.trimStart().startsWith("{")) return JSON.parse(text);
   } catch {
     // It is refused below.
   }
   throw new Refusal("internal", "The answer is not a JSON object.");
+}
+
+/** It counts the marks in strings too, which base64 does not have. */
+function hasTooManyValues(text: string): boolean {
+  let left = MAX_VALUES;
+  for (const mark of "[{,") {
+    for (let at = text.indexOf(mark); at >= 0 && left >= 0; at = text.indexOf(mark, at + 1)) left--;
+  }
+  return left < 0;
 }
 
 /** The bytes of a base64 field. */

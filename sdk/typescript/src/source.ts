@@ -8,6 +8,8 @@ import { Scope, within } from "./time.js";
 
 const MAX_GROUP_LINES = 256;
 const MAX_GROUP_CHARS = 4 << 20;
+/** Far more than the rounds that can come between two batches. */
+const MAX_OTHER_CHARS = 64 << 10;
 
 export interface Line {
   readonly body: Json;
@@ -94,10 +96,13 @@ export class Source {
 
   async *#receive(): AsyncGenerator<Received, void> {
     const { body } = await open(this.url, this.request.path, this.#scope.signal);
-    let next = this.request.firstHeight;
+    let [next, otherChars] = [this.request.firstHeight, 0];
     for await (const text of readLines({ ok: true, body: this.#counted(body) })) {
       const body = parseJson(text);
       if (body.type === "error") throw refusalIn(body);
+      // Bytes decide which source is kept, so they must be those of batches.
+      otherChars = body.type === "batch" ? 0 : otherChars + text.length;
+      if (otherChars > MAX_OTHER_CHARS) throw new Refusal("stalled", "The feed sends no batches.");
       const height = body.type === "batch" && next !== undefined ? next++ : undefined;
       yield { ...this.request.parse(body), height, chars: text.length };
     }

@@ -78,6 +78,13 @@ const FAULTS = {
   "ends in the middle of a line": [(response) => response.end('{"type":'), "unreachable"],
   "sends a line without end": [floods, "internal"],
   "sends a line that is no object": [(response) => response.end('"text"\n'), "internal"],
+  "sends a line of countless values": [
+    sends(
+      { ...batchLine(log[0]), pad: Array(200_000).fill([]) },
+      { type: "error", code: "stalled" },
+    ),
+    "internal",
+  ],
   "has pruned it": [refuses("pruned"), "pruned"],
 };
 
@@ -191,6 +198,12 @@ test("a member cannot hold the feed by trickling a batch that is too large for a
   const options = { silenceMs: 2_000, signal: AbortSignal.timeout(60_000) };
   const { heights, failovers } = await follow(t, [sendsAt(10), sendsAt(5_000)], options);
   assert.deepEqual({ heights, failovers }, { heights: [1, 2, 3, 4], failovers: ["stalled"] });
+});
+
+test("a member cannot hold the feed by sending other lines faster than a rival's batch", async (t) => {
+  const junk = repeats(`${JSON.stringify({ type: "news" }).padEnd(30_000)}\n`);
+  const options = { silenceMs: 800, signal: AbortSignal.timeout(60_000) };
+  assert.deepEqual((await follow(t, [junk, sendsAt(4_000)], options)).heights, [1, 2, 3, 4]);
 });
 
 test("a claim to be ahead without a certificate moves no feed", async (t) => {

@@ -5,10 +5,14 @@
 //! takes its place only by delivering the next batch first, or by sending several times as fast.
 //! A wrong suspicion costs some bandwidth, and never a batch that is under way.
 
-use std::{collections::BTreeMap, future::pending, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    future::pending,
+    time::Duration,
+};
 
 use futures::{FutureExt, StreamExt, stream};
-use larkspur_api::stripes::Message;
+use larkspur_api::{MAX_MESSAGE_BYTES, stripes::Message};
 use larkspur_proof::Height;
 use tokio::{
     task::JoinSet,
@@ -41,6 +45,8 @@ pub struct Failover<T> {
     client: Client,
     trial: Option<Trial<T>>,
     candidates: BTreeMap<Source, Candidate>,
+    /// Those that have sent more without a batch than any batch takes. Their bytes win no trial.
+    padders: BTreeSet<Source>,
     polls: JoinSet<(usize, Height)>,
     polled_at: Instant,
 }
@@ -64,8 +70,8 @@ struct Trial<T> {
 
 impl<T: Item> Failover<T> {
     pub fn new(client: Client) -> Self {
-        let (lag, trial, candidates, polls) = Default::default();
-        Self { lag, client, trial, candidates, polls, polled_at: Instant::now() }
+        let (lag, trial, candidates, padders, polls) = Default::default();
+        Self { lag, client, trial, candidates, padders, polls, polled_at: Instant::now() }
     }
 
     /// The feed turns to `source`.
@@ -130,8 +136,14 @@ impl<T: Item> Failover<T> {
     /// Keeps a trial going for as long as the source is overdue. Fails if a rival has outpaced it.
     fn review_trial(&mut self, opened: &Opened<T>, cursor: &Cursor) -> Result<(), Overtaken> {
         if let Some(trial) = self.trial.as_mut().filter(|it| it.ends_at <= Instant::now()) {
+            if self.lag.unverified_bytes > (opened.call.connections * MAX_MESSAGE_BYTES) as u64 {
+                self.padders.insert(opened.call.source);
+                trial.source_bytes = 0;
+            }
             let lead = if self.lag.is_stalled() { 0 } else { PIECE_BYTES };
-            let rival_bytes = trial.rival.as_mut().map_or(0, |it| it.opened.new_bytes());
+            let rival =
+                trial.rival.as_mut().filter(|it| !self.padders.contains(&it.opened.call.source));
+            let rival_bytes = rival.map_or(0, |it| it.opened.new_bytes());
             if rival_bytes > OUTPACE_FACTOR * trial.source_bytes + lead {
                 return Err(Overtaken);
             }

@@ -23,6 +23,8 @@ pub struct Lag {
     silent: Duration,
     /// Since the last batch or whole piece, with the bytes since. Pings alone break a silence.
     stalled: (Duration, u64),
+    /// The bytes since the last batch.
+    pub unverified_bytes: u64,
     /// Since the feed last had every batch that is known to be certified.
     owed: Duration,
     /// Waiting adds to it, and log time takes from it. It needs no other server's word.
@@ -60,6 +62,7 @@ impl Lag {
     pub fn note_bytes(&mut self, bytes: u64) {
         self.silent = Duration::ZERO;
         self.stalled.1 += bytes;
+        self.unverified_bytes += bytes;
         if self.stalled.1 >= PIECE_BYTES {
             self.stalled = Default::default();
         }
@@ -67,7 +70,7 @@ impl Lag {
 
     /// A batch has come, which adds this much log time.
     pub fn credit(&mut self, log_time: Duration) {
-        self.stalled = Default::default();
+        (self.stalled, self.unverified_bytes) = Default::default();
         self.behind_log_time = self.behind_log_time.saturating_sub(log_time);
     }
 
