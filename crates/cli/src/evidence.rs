@@ -49,7 +49,7 @@ pub async fn run(args: Args, output: Output) -> Result {
     let client = client.transpose()?;
     for path in [&args.first].into_iter().chain(&args.second) {
         if let Some(client) = &client {
-            known = user::committees_for(client, path).await;
+            known = user::committees_for(client, path).await?;
         }
         inputs.push(read_input(path, &known)?);
     }
@@ -112,7 +112,7 @@ impl Input {
 
 fn read_input(path: &Path, known: &Committees) -> Result<Input> {
     let committee = |claim: &Claim| known.nearest(claim.certified.header().epoch);
-    let bytes = user::read(path)?;
+    let bytes = user::read_unwrapped(path)?;
     if bytes.starts_with(b"LKEV") {
         let verified =
             |it: Evidence| it.verify(committee(&it.first)).map(|_| Input::Evidence(it.into()));

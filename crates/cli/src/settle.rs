@@ -1,13 +1,13 @@
 use std::{
-    fs::{self, File},
-    io::{self, Write},
+    fs, io,
     path::{Path, PathBuf},
     time::Duration,
 };
 
 use anyhow::{Context, anyhow};
-use larkspur_client::{Client, Inclusion, Options};
+use larkspur_client::{Client, Error, Inclusion, Options};
 use larkspur_proof::{Committees, Preconfirmation, SettlementProof, codec::Codec};
+use larkspur_store::small_file::{self, Writing};
 use rayon::prelude::*;
 use serde_json::json;
 
@@ -58,7 +58,7 @@ pub async fn run(args: Args, output: Output) -> Result {
         let outcome = client.settle_into(&held, &mut proofs).await;
         let created = files.par_iter().zip(&proofs).filter_map(|(file, proof)| {
             let (path, proof) = (file.with_extension("lksp"), proof.as_ref()?);
-            Some((create(&path, proof), path, proof))
+            Some((write(&path, proof, false), path, proof))
         });
         for (is_new, path, proof) in Vec::from_par_iter(created) {
             if !is_new? {
@@ -110,7 +110,7 @@ fn list(paths: Vec<PathBuf>) -> Result<Vec<PathBuf>> {
 
 /// The certificate is not checked, as a settlement proof does not rest on it.
 fn read(path: &Path, known: &Committees) -> Result<Preconfirmation> {
-    let bytes = user::read(path)?;
+    let bytes = user::read_unwrapped(path)?;
     if !bytes.starts_with(b"LKPC") {
         let error = anyhow!(
             "{} is not a pre-confirmation: it is {}",
@@ -132,9 +132,10 @@ fn read(path: &Path, known: &Committees) -> Result<Preconfirmation> {
     decoded.map_err(|error| user::invalid(path, &error))
 }
 
-/// It replaces nothing. Nor does it sync, as the pre-confirmation stays and gives the proof again.
-fn create(path: &Path, proof: &SettlementProof) -> Result<bool> {
-    match File::create_new(path).and_then(|mut file| file.write_all(&proof.to_bytes())) {
+/// Says whether it has written. It does not sync, as the pre-confirmation stays and gives the proof again.
+fn write(path: &Path, proof: &SettlementProof, may_replace: bool) -> Result<bool> {
+    let how = Writing { may_replace, syncs: false, ..Writing::NEW };
+    match small_file::write(path, &proof.to_bytes(), how) {
         Err(error) if error.kind() == io::ErrorKind::AlreadyExists => Ok(false),
         written => Ok(written
             .map(|()| true)
@@ -143,12 +144,20 @@ fn create(path: &Path, proof: &SettlementProof) -> Result<bool> {
 }
 
 async fn check_existing(path: &Path, proof: &SettlementProof, client: &Client) -> Result {
-    if let Ok(old) = SettlementProof::from_bytes(user::read(path)?)
-        && (old == *proof
-            || (old.id == proof.id
-                && client.verify_inclusion(&Inclusion::Settled(old)).await.is_ok()))
-    {
-        return Ok(());
+    let bytes = user::read(path)?;
+    // What a power loss leaves of a file that was not synced.
+    if bytes.iter().all(|byte| *byte == 0) {
+        return write(path, proof, true).map(drop);
+    }
+    match SettlementProof::from_bytes(bytes) {
+        Ok(old) if old == *proof => return Ok(()),
+        Ok(old) if old.id == proof.id => {
+            match client.verify_inclusion(&Inclusion::Settled(old)).await {
+                Err(Error::FalseProof(_)) => {}
+                verified => return verified.map(drop).map_err(user::explain),
+            }
+        }
+        _ => {}
     }
     Err(anyhow!("{} exists, and is not that transaction's settlement proof", path.display()))
         .advise("move it away, and run this again")

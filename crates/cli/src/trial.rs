@@ -1,6 +1,6 @@
 //! What the commands for trying and testing share.
 
-use std::{fs, path::PathBuf, time::Duration};
+use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Context, anyhow};
 use larkspur_harness::{
@@ -9,6 +9,7 @@ use larkspur_harness::{
     report::Report,
 };
 use larkspur_proof::CertificateKind;
+use larkspur_store::small_file::{self, Writing};
 
 use crate::common::{Advise, Exit, Failure, Output, Result};
 
@@ -82,7 +83,8 @@ pub fn require_new<'a>(paths: impl IntoIterator<Item = &'a PathBuf>) -> Result {
 pub fn conclude(report: &Report, path: Option<PathBuf>, output: Output) -> Result {
     let printed = output.print(report, report);
     if let Some(path) = path {
-        fs::write(&path, serde_json::to_string_pretty(report)? + "\n")
+        let text = serde_json::to_string_pretty(report)? + "\n";
+        small_file::write(&path, text.as_bytes(), Writing::REPLACING)
             .with_context(|| format!("cannot write the report to {}", path.display()))?;
     }
     if report.passed() {

@@ -21,12 +21,17 @@ use crate::{
 ///
 /// It checks every file, and exits with 0 only if all are valid. If one is of a transaction, all must be.
 ///
+/// A file must prove a transaction's position, unless --kind or its extension says otherwise.
+///
 /// On Ethereum, a proof that rests on a round also needs --ethereum-url, or else --round-digest.
 #[derive(clap::Args)]
 pub struct Args {
     /// A proof of any kind, the HTTP API's JSON with one, or a receipt from `larkspur receipt`
     #[arg(value_name = "FILE", required_unless_present = "fingerprint")]
     files: Vec<PathBuf>,
+    /// What each file must be [default: by its extension, which is `payment` for all but .lkap, .lkev and .lkcp]
+    #[arg(long)]
+    kind: Option<Kind>,
     /// Check only the committee file, and print its fingerprint
     #[arg(long, conflicts_with = "files")]
     fingerprint: bool,
@@ -71,6 +76,27 @@ pub async fn run(args: Args, output: Output) -> Result {
     Err(Failure::new(exit, anyhow!("{} of {} files did not verify", exits.len(), args.files.len())))
 }
 
+/// What the caller takes a file for. Its bytes do not decide, or their author would choose what the
+/// exit code means.
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Kind {
+    Payment,
+    Absence,
+    Evidence,
+    ClosingProofs,
+}
+
+impl Kind {
+    fn by_name(path: &Path) -> Self {
+        match path.extension().and_then(|it| it.to_str()) {
+            Some("lkap") => Self::Absence,
+            Some("lkev") => Self::Evidence,
+            Some("lkcp") => Self::ClosingProofs,
+            _ => Self::Payment,
+        }
+    }
+}
+
 /// What a valid file is about.
 enum Subject {
     Transaction,
@@ -88,18 +114,24 @@ impl Verifier<'_> {
     async fn verify(&self, path: &Path) -> Result<Subject> {
         let (invalid, output) = (|error| user::invalid(path, &error), self.output);
         let is_alone = self.args.files.len() == 1;
-        let bytes = match Document::read(path)? {
+        let kind = self.args.kind.unwrap_or_else(|| Kind::by_name(path));
+        let document = match kind {
+            Kind::ClosingProofs => Document::of(path, user::read_closing_proofs(path)?)?,
+            _ => Document::read(path)?,
+        };
+        let bytes = match document {
             Document::Bytes(bytes) => bytes,
+            Document::Receipt(_) if !matches!(kind, Kind::Payment) => {
+                return Err(invalid(Error::Malformed("it is a receipt")));
+            }
             Document::Receipt(receipt) => {
                 let settlement = receipt.decode(path)?;
                 settlement.verify(path, self.client().await?, self.args.round_digest).await?;
                 return settlement.print("valid: ", path, output).map(|()| Subject::Transaction);
             }
         };
-        let is_named_as_paid =
-            ["lkpc", "lkfr", "lkfp", "lksp"].iter().any(|it| path.extension() == Some(it.as_ref()));
-        match bytes.first_chunk() {
-            Some(b"LKCP") if !is_named_as_paid => {
+        match kind {
+            Kind::ClosingProofs => {
                 let mut known = self.known.clone();
                 // Those from before the pinned epoch cannot be checked, and are passed over.
                 let proofs = ClosingProof::all_from_bytes(bytes.clone()).map_err(invalid)?;
@@ -115,7 +147,7 @@ impl Verifier<'_> {
                     .print(&listing, format_args!("valid:\n{listing}"))
                     .map(|()| Subject::Committee)
             }
-            Some(b"LKEV") if !is_named_as_paid => {
+            Kind::Evidence => {
                 let evidence = Evidence::from_bytes(bytes).map_err(invalid)?;
                 let committee = self.known.nearest(evidence.first.certified.header().epoch);
                 let verdict = evidence.verify(committee).map_err(invalid)?;
@@ -125,14 +157,14 @@ impl Verifier<'_> {
                     .map(|()| Subject::Committee)
             }
             // No exit code would be safe: 0 says that all are paid, and 7 allows paying again.
-            Some(b"LKAP") if !is_alone => Err(anyhow!("it is an absence proof"))
+            Kind::Absence if !is_alone => Err(anyhow!("it is an absence proof"))
                 .advise("verify it by itself, as its exit code is its verdict"),
-            Some(b"LKAP") if !is_named_as_paid => {
+            Kind::Absence => {
                 let proof = AbsenceProof::from_bytes(bytes).map_err(invalid)?;
                 proof.verify(self.known.newest()).map_err(invalid)?;
                 Err(user::dead(&proof))
             }
-            _ => {
+            Kind::Payment => {
                 let inclusion = user::decode_proof(path, bytes)?;
                 self.check(path, &inclusion).await?;
                 let mut summary = Summary::of(&inclusion);

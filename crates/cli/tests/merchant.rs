@@ -380,7 +380,11 @@ fn only_a_verified_absence_proof_exits_with_dead() {
     damaged[62] ^= 1;
     shop.write("damaged", damaged);
     assert_eq!(["fate damaged", "status damaged --wait"].map(|it| shop.run(it).0), [3, 3]);
-    assert_eq!(["verify early", "verify dead", "fate payment"].map(|it| shop.run(it).0), [3, 7, 1]);
+    assert_eq!(
+        ["verify early --kind absence", "verify dead --kind absence", "fate payment"]
+            .map(|it| shop.run(it).0),
+        [3, 7, 1]
+    );
 }
 
 #[test]
@@ -570,9 +574,10 @@ fn verify_checks_every_file_and_succeeds_only_if_each_proves_something() {
     shop.write("moved", Preconfirmation { entry: 1, ..held }.to_bytes());
     let absence =
         AbsenceProof::sign(proof.round, shop.fixture.transaction(0, 9), &shop.fixture.ledger);
-    shop.write("dead", absence.to_bytes());
-    assert_eq!(shop.run("verify dead").0, 7);
-    for (others, code) in [("", 0), ("absent ", 1), ("absent moved ", 3), ("dead ", 1)] {
+    shop.write("dead.lkap", absence.to_bytes());
+    shop.write("6f.0.proof", absence.to_bytes());
+    assert_eq!(["verify dead.lkap", "verify 6f.0.proof"].map(|it| shop.run(it).0), [7, 3]);
+    for (others, code) in [("", 0), ("absent ", 1), ("absent moved ", 3), ("dead.lkap ", 1)] {
         let output =
             shop.command(&format!("verify a.lkpc {others}a.lksp a.json")).output().unwrap();
         let lines = String::from_utf8(output.stdout).unwrap();
@@ -666,11 +671,44 @@ fn a_closing_proof_passes_for_no_payment_and_is_valid_only_if_it_was_checked() {
     let next = shop.fixture.successor(4..8, |_| {});
     let closing = ClosingProof::of(&shop.fixture.log().close(2, &next)).unwrap().to_bytes();
     shop.write("b.lkpc", closing.clone());
-    shop.write("b", closing);
-    let files = ["b", "b b", "b.lkpc", "a.lkpc b", "b a.lksp"];
+    for name in ["b", "b.receipt.json", "b.LKPC", "6f.0.proof"] {
+        shop.write(name, closing.clone());
+        shop.assert_fails(&format!("verify {name}"), 3, "proves no position");
+        assert_eq!(shop.run(&format!("verify {name} --kind closing-proofs")).0, 0);
+    }
+    shop.write("b.lkcp", closing);
+    shop.assert_fails("verify b.lkcp --kind payment", 3, "proves no position");
+    let files = ["b.lkcp", "b.lkcp b.lkcp", "b.lkpc", "a.lkpc b.lkcp", "b.lkcp a.lksp"];
     assert_eq!(files.map(|it| shop.run(&format!("verify {it}")).0), [0, 0, 3, 1, 1]);
     shop.write("next.json", next.json().into());
-    shop.assert_fails("verify b --committee next.json", 3, "epoch");
+    shop.assert_fails("verify b.lkcp --committee next.json", 3, "epoch");
+}
+
+#[test]
+fn a_command_that_dies_while_it_writes_leaves_no_file_under_that_name() {
+    let shop = Shop::new();
+    for command in ["submit pay --sign-only --out order.lktx", "sender-key me.key"] {
+        // A limit on the size of files kills it at its first write.
+        let (usual, mut limited) = (shop.command(command), Command::new("sh"));
+        limited.args(["-c", r#"ulimit -c 0; ulimit -f 0; exec "$@""#, "sh"]);
+        limited.arg(usual.get_program()).args(usual.get_args());
+        limited.envs(usual.get_envs().filter_map(|(name, value)| Some((name, value?))));
+        let killed = limited.current_dir(usual.get_current_dir().unwrap()).output().unwrap();
+        assert!(!killed.status.success());
+        assert_eq!(shop.run(command).0, 0, "{command} cannot be run again");
+    }
+}
+
+#[test]
+fn json_that_gives_a_forced_slot_as_a_position_must_say_that_it_is_one() {
+    let shop = Shop::new();
+    let (network, id) = (shop.fixture.committee.network(), *shop.fixture.transaction(0, 9).id());
+    let receipt = ForcedReceipt::sign(network, id, "1:0".parse().unwrap(), &shop.fixture.ledger);
+    let mut answer = json!({ "proof": base64(&receipt), "position": "1:0" });
+    shop.write("bare.json", answer.to_string().into());
+    answer["stage"] = "accepted".into();
+    shop.write("whole.json", answer.to_string().into());
+    assert_eq!(["verify bare.json", "verify whole.json"].map(|it| shop.run(it).0), [3, 0]);
 }
 
 #[test]
@@ -690,7 +728,7 @@ fn a_later_epochs_proof_is_not_called_false_because_no_server_answers() {
     log.close(2, &shop.fixture.successor(4..8, |_| {}));
     let held = log.append(3, vec![payment.clone()]).preconfirmation(0).unwrap();
     shop.write("later", Preconfirmation { transaction: Some(payment), ..held }.to_bytes());
-    for command in ["status", "fate", "receipt", "upgrade"] {
+    for command in ["status", "fate", "receipt", "upgrade", "evidence"] {
         shop.assert_fails(&format!("{command} later"), 1, "unreachable");
     }
 }

@@ -47,6 +47,12 @@ pub struct Slot {
     pub newest: Option<RoundHeader>,
 }
 
+/// A forced transaction, as of one finalized block.
+pub(crate) struct OnContract {
+    pub forced: Inclusion,
+    newest: Option<RoundHeader>,
+}
+
 impl Client {
     /// Checks a proof, and returns its position. With the stand-in ledger, and for any
     /// pre-confirmation, that is done offline. On Ethereum it asks [the node](crate::Options::ethereum),
@@ -119,22 +125,33 @@ impl Client {
     }
 
     /// What the contract alone shows of a transaction. It needs no member and no follower.
-    pub(crate) async fn forced_inclusion(&self, id: TxId) -> Result<Option<Inclusion>, Error> {
-        let Some(slot) = self.node()?.slot(id).await?.position else { return Ok(None) };
-        let Some(Inbox { round, entries }) = self.node()?.inbox(slot.round).await? else {
-            return Ok(Some(Inclusion::Accepted(unsigned_receipt(id, slot))));
+    pub(crate) async fn forced_inclusion(&self, id: TxId) -> Result<Option<OnContract>, Error> {
+        let Slot { position: Some(slot), newest } = self.node()?.slot(id).await? else {
+            return Ok(None);
         };
+        // Behind one URL there may be several nodes, so all is judged as of the block that had the slot.
+        if newest.as_ref().is_none_or(|newest| newest.round < slot.round) {
+            return Ok(Some(OnContract {
+                forced: Inclusion::Accepted(unsigned_receipt(id, slot)),
+                newest,
+            }));
+        }
+        let inbox = self.node()?.inbox(slot.round).await?;
+        let Inbox { round, entries } = inbox.ok_or_else(|| not_final("this slot"))?;
         let (digest, path) = (round.header.digest(), entries.tree().path(slot.offset as usize));
         let proof = ForcedProof { round, id, entry: slot.offset, path };
         proof.verify_on_chain(self.committee(), &digest)?;
-        Ok(Some(Inclusion::SettledAhead(proof)))
+        Ok(Some(OnContract { forced: Inclusion::SettledAhead(proof), newest }))
     }
 
     /// Whether the settled head has passed a forced slot that may be void. Only the log can then say
     /// where its transaction stands.
-    pub(crate) async fn is_superseded(&self, forced: &Inclusion) -> Result<bool, Error> {
+    pub(crate) async fn is_superseded(
+        &self,
+        OnContract { forced, newest }: &OnContract,
+    ) -> Result<bool, Error> {
         let (node, slot) = (self.node()?, forced.position());
-        if node.newest().await?.is_none_or(|newest| newest.settled_head <= slot) {
+        if newest.as_ref().is_none_or(|newest| newest.settled_head <= slot) {
             return Ok(false);
         }
         let inbox = node.inbox(slot.round).await?.ok_or_else(|| not_final("this slot"))?;
@@ -146,7 +163,10 @@ impl Client {
         let (id, node, options) = (*transaction.id(), self.node()?, &self.network.options);
         // The round comes first, so that the look-up sees at least what that settled.
         let (round, inclusion) = if transaction.is_ledger_only() {
-            (node.newest().await?.map(RoundHeader::unsigned), self.forced_inclusion(id).await?)
+            (
+                node.newest().await?.map(RoundHeader::unsigned),
+                self.forced_inclusion(id).await?.map(|it| it.forced),
+            )
         } else if options.is_own_follower && options.ledger_url.is_some() {
             let status = self.ledger_status().await;
             match self.ledger_inclusion(Key::Id(id)).await? {

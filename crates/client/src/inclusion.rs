@@ -323,10 +323,10 @@ impl Client {
         served: Result<Option<Inclusion>, Error>,
         id: TxId,
     ) -> Result<Option<Inclusion>, Error> {
-        let Some(forced) = self.forced_inclusion(id).await? else { return served };
-        let is_better = forced.is_final() || !matches!(served, Ok(Some(_)));
-        if is_better && !self.is_superseded(&forced).await? {
-            return Ok(Some(forced));
+        let Some(found) = self.forced_inclusion(id).await? else { return served };
+        let is_better = found.forced.is_final() || !matches!(served, Ok(Some(_)));
+        if is_better && !self.is_superseded(&found).await? {
+            return Ok(Some(found.forced));
         }
         let why = "the follower does not have this transaction, which is settled";
         served?.map(Some).ok_or_else(|| Refusal::new(Code::CatchingUp, why).into())

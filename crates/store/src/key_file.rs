@@ -1,11 +1,12 @@
 //! Files that hold secrets, whether a member's or the ledger's.
 
 use std::{
-    fs::{self, File},
-    io::{self, Write},
-    os::unix::fs::{OpenOptionsExt, PermissionsExt},
+    fs, io,
+    os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
 };
+
+use crate::small_file::{self, Writing};
 
 /// Why a key file cannot be used.
 #[derive(Debug, thiserror::Error)]
@@ -29,13 +30,8 @@ pub enum KeysError {
 
 /// Writes a new file that only its owner can read, and syncs it and its name. It never replaces one.
 pub fn create(path: &Path, text: &str) -> Result<(), KeysError> {
-    let write = || {
-        let mut file = File::options().write(true).create_new(true).mode(0o600).open(path)?;
-        file.write_all(text.as_bytes())?;
-        file.sync_all()?;
-        crate::durable::sync_name(path)
-    };
-    write().map_err(|error| KeysError::Create(path.to_owned(), error))
+    small_file::write(path, text.as_bytes(), Writing { mode: 0o600, ..Writing::NEW })
+        .map_err(|error| KeysError::Create(path.to_owned(), error))
 }
 
 /// Reads a key file. Its group may have access, as orchestrators mount secrets that way.
@@ -44,7 +40,7 @@ pub fn read(path: &Path) -> Result<Vec<u8>, KeysError> {
     if fs::metadata(path).map_err(unreadable)?.permissions().mode() & 0o006 != 0 {
         return Err(KeysError::Exposed(path.to_owned()));
     }
-    crate::small_file::read(path).and_then(crate::small_file::unmarked).map_err(unreadable)
+    small_file::read(path).and_then(small_file::unmarked).map_err(unreadable)
 }
 
 #[cfg(test)]

@@ -1,10 +1,11 @@
-//! Reads a file that a user names: a configuration, a committee file, a key or a proof. The name
-//! may be a mistake, such as a disk image or a device that never ends.
+//! Reads or writes a file that a user names: a configuration, a committee file, a key or a proof. The
+//! name may be a mistake, such as a disk image or a device that never ends.
 
 use std::{
-    fs::File,
-    io::{self, Read},
-    path::Path,
+    fs::{self, File, Permissions},
+    io::{self, Read, Write},
+    os::unix::fs::PermissionsExt,
+    path::{self, Path},
 };
 
 /// The largest is a receipt for 128 KiB of control characters, which takes 0.92 MiB.
@@ -38,6 +39,51 @@ pub fn unmarked(text: Vec<u8>) -> io::Result<Vec<u8>> {
         Some(rest) => Ok(rest.to_vec()),
         None => unless_utf16(text),
     }
+}
+
+/// How [`write()`] makes a file.
+#[derive(Clone, Copy, Debug)]
+pub struct Writing {
+    /// Otherwise it fails if the name is taken.
+    pub may_replace: bool,
+    /// That of a new file, before the umask.
+    pub mode: u32,
+    /// Whether it returns only once the file and its name would survive a power loss.
+    pub syncs: bool,
+}
+
+impl Writing {
+    /// A durable file that replaces nothing.
+    pub const NEW: Self = Self { may_replace: false, mode: 0o666, syncs: true };
+    /// A durable file in the place of any other.
+    pub const REPLACING: Self = Self { may_replace: true, ..Self::NEW };
+}
+
+/// Writes a file whole or not at all: it gets its name only once it is complete.
+pub fn write(path: &Path, bytes: &[u8], how: Writing) -> io::Result<()> {
+    let replaced = match fs::metadata(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => None,
+        Ok(_) if !how.may_replace => return Err(rustix::io::Errno::EXIST.into()),
+        // A device, such as /dev/stdout.
+        Ok(old) if !old.is_file() => return fs::write(path, bytes),
+        old => Some(old?),
+    };
+    let mut path = path::absolute(path)?;
+    // A link is followed, as by a shell, even if it leads nowhere.
+    while how.may_replace && path.is_symlink() {
+        path.set_file_name(fs::read_link(&path)?);
+    }
+    // Its name does not grow with the file's, which may be as long as a name can be.
+    let mut file = (tempfile::Builder::new().prefix(".larkspur-"))
+        .permissions(Permissions::from_mode(how.mode))
+        .tempfile_in(path.with_file_name("."))?;
+    replaced.map(|old| file.as_file().set_permissions(old.permissions())).transpose()?;
+    file.write_all(bytes)?;
+    if how.syncs {
+        file.as_file().sync_all()?;
+    }
+    if how.may_replace { file.persist(&path) } else { file.persist_noclobber(&path) }?;
+    if how.syncs { crate::durable::sync_name(&path) } else { Ok(()) }
 }
 
 fn unless_utf16(text: Vec<u8>) -> io::Result<Vec<u8>> {

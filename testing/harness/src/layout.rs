@@ -20,6 +20,7 @@ use larkspur_proof::{
     Address, Committee, CommitteeFile, Contract, LedgerEntry, LedgerId, MemberId, NetworkId,
     Parameters,
 };
+use larkspur_store::small_file::{self, Writing};
 
 use crate::{
     Error,
@@ -261,7 +262,8 @@ impl Layout {
             )?;
         }
         for dir in committee.ids().map(|id| self.member(id)).chain([ledger, self.dir.clone()]) {
-            fs::write(dir.join(COMMITTEE_FILE), &json).doing_to("write the committee in", &dir)?;
+            small_file::write(&dir.join(COMMITTEE_FILE), json.as_ref(), Writing::REPLACING)
+                .doing_to("write the committee in", &dir)?;
         }
         Ok(committee)
     }
@@ -340,7 +342,8 @@ fn write_config(
     settings: &[Setting],
 ) -> Result<Config, Error> {
     settings.iter().try_for_each(|setting| setting.apply(&mut table))?;
-    fs::write(path, table.to_string()).doing_to("write", path)?;
+    small_file::write(path, table.to_string().as_bytes(), Writing::REPLACING)
+        .doing_to("write", path)?;
     Config::load(path).map_err(failed)
 }
 

@@ -5,9 +5,10 @@ mod entry;
 mod join;
 pub mod permit;
 
-use std::{fs, io::Write, path::Path};
+use std::{fs, path::Path};
 
 use anyhow::Context;
+use larkspur_store::small_file;
 use serde::{Serialize, de::DeserializeOwned};
 
 pub use self::committee::require_legible;
@@ -45,8 +46,8 @@ pub fn run(args: Args, output: Output) -> Result {
 }
 
 pub fn read_json<T: DeserializeOwned>(path: &Path, what: &str) -> anyhow::Result<T> {
-    let text = larkspur_store::small_file::read(path)
-        .and_then(larkspur_store::small_file::unmarked)
+    let text = small_file::read(path)
+        .and_then(small_file::unmarked)
         .with_context(|| format!("cannot read {}", path.display()))?;
     let wrong = || format!("{} is not {what}", path.display());
     // The parser would quote the first digits of a key file that was given by mistake.
@@ -60,12 +61,8 @@ pub fn create_json(path: &Path, value: &impl Serialize) -> anyhow::Result<()> {
 
 /// Set-up never replaces a file.
 fn create(path: &Path, text: &str) -> anyhow::Result<()> {
-    let write = || {
-        let mut file = fs::File::create_new(path)?;
-        file.write_all(text.as_bytes())?;
-        file.sync_all()
-    };
-    write().with_context(|| format!("cannot create {}", path.display()))
+    small_file::write(path, text.as_bytes(), small_file::Writing::NEW)
+        .with_context(|| format!("cannot create {}", path.display()))
 }
 
 fn create_dir(dir: &Path) -> anyhow::Result<()> {

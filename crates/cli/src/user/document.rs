@@ -50,10 +50,23 @@ struct Answer {
     signers: Option<Vec<u32>>,
 }
 
+/// The binary form of what a file holds, whether by itself or in JSON. A receipt gives its proof.
+pub fn read_unwrapped(path: &Path) -> Result<Vec<u8>> {
+    match Document::read(path)? {
+        Document::Bytes(bytes) => Ok(bytes),
+        Document::Receipt(receipt) => Ok(receipt.decode(path)?.proof.to_bytes()),
+    }
+}
+
 impl Document {
     /// It fails for an answer of the API's unless each field says what the proof says.
     pub fn read(path: &Path) -> Result<Self> {
-        let (document, answer) = Self::parse(read(path)?).map_err(|error| {
+        Self::of(path, read(path)?)
+    }
+
+    /// The same for bytes that have been read from `path`.
+    pub fn of(path: &Path, bytes: Vec<u8>) -> Result<Self> {
+        let (document, answer) = Self::parse(bytes).map_err(|error| {
             // The parser may quote the file.
             let why = format!("{error:#}").replace(|it: char| !matches!(it, ' '..='~'), "?");
             Failure::new(Exit::Invalid, anyhow!("{} holds no proof: {why:.300}", path.display()))
@@ -89,7 +102,8 @@ impl Document {
             Some(b"LKPC") => answer.preconfirmation.or(answer.proof),
             Some(b"LKFR" | b"LKFP" | b"LKSP" | b"LKAP") => answer.proof,
             Some(b"LKCP") => answer.closing_proofs,
-            _ => None,
+            // A first epoch has none.
+            _ => answer.closing_proofs.filter(|_| proof.is_empty()),
         };
         if field.is_none() {
             bail!("its proof is {}, which does not belong in that field", kind_of(&proof));
@@ -100,7 +114,11 @@ impl Document {
 
 impl Answer {
     fn check(&self, path: &Path, proof: &[u8]) -> Result {
-        let (claimed, proved) = (json!(self), proved_fields(path, proof)?);
+        let (claimed, mut proved) = (json!(self), proved_fields(path, proof)?);
+        // Only its stage tells a reader that a forced slot is a bound on the position.
+        if self.stage.is_none() && proved["height"].is_null() {
+            proved["position"].take();
+        }
         let fields = claimed.as_object().into_iter().flatten();
         let unproved = fields.filter(|(name, value)| !value.is_null() && proved[name] != **value);
         let names = Vec::from_iter(unproved.map(|(name, _)| format!("its `{name}`")));
@@ -116,7 +134,7 @@ impl Answer {
 /// The fields of an [`Answer`] that are true if `proof` verifies.
 fn proved_fields(path: &Path, proof: &[u8]) -> Result<Value> {
     let inclusion = match proof.first_chunk() {
-        Some(b"LKCP") => return Ok(json!({})),
+        Some(b"LKCP") | None => return Ok(json!({})),
         Some(b"LKAP") => {
             let absence = AbsenceProof::from_bytes(proof.to_vec());
             return Ok(json!({ "id": absence.map_err(|it| invalid(path, &it))?.transaction.id() }));

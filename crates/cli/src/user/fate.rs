@@ -6,7 +6,7 @@ use anyhow::anyhow;
 use larkspur_client::{Client, Fate, Key};
 use larkspur_proof::{AbsenceProof, Transaction, TxId};
 
-use super::{explain, read, read_proof, require_network, transaction_in};
+use super::{explain, read_proof, read_unwrapped, require_network, transaction_in};
 use crate::common::{Advise, Exit, Failure, Result};
 
 /// What a user has of a transaction.
@@ -19,7 +19,7 @@ impl Held {
     /// From a transaction's own file, or from a proof.
     pub async fn read(path: &Path, client: &Client) -> Result<Self> {
         let committee = client.committee();
-        let Some(transaction) = transaction_in(&read(path)?) else {
+        let Some(transaction) = transaction_in(&read_unwrapped(path)?) else {
             return Ok(Self::Id(*read_proof(path, client).await?.id()));
         };
         require_network(&transaction, committee)?;

@@ -2,14 +2,13 @@
 
 use std::{
     cell::Cell,
-    fs::{self, File},
-    io::{self, Write},
     iter,
     path::{Path, PathBuf},
 };
 
 use anyhow::{Context, anyhow};
 use larkspur_proof::{Preconfirmation, Transaction, TxId, codec::Codec};
+use larkspur_store::small_file::{self, Writing};
 
 use crate::common::{Advise, Result};
 
@@ -73,7 +72,7 @@ impl OutArgs {
             )?);
         };
         let may_replace = self.has_written.replace(true) || self.overwrite;
-        write_durably(path, bytes, may_replace)
+        small_file::write(path, bytes, Writing { may_replace, ..Writing::NEW })
             .with_context(|| format!("cannot write {}", path.display()))
             .advise("give --out a new file in a directory that you can write to")?;
         Ok(path.clone())
@@ -98,47 +97,13 @@ fn write_named(folder: &Path, id: &TxId, extension: &str, bytes: &[u8]) -> anyho
     let path = (stems.map(|stem| folder.join(format!("{stem}.{extension}"))))
         .find(|path| !path.is_file() || read(path).is_ok_and(|old| old == bytes))
         .expect("the numbers never end");
-    write_durably(&path, bytes, true)
+    small_file::write(&path, bytes, Writing::REPLACING)
         .with_context(|| format!("cannot write {}", path.display()))?;
     Ok(path)
 }
 
-/// Returns once the file and its name would survive a power loss. A file is replaced whole or not
-/// at all, because it may be the only copy of a transaction.
-pub(super) fn write_durably(path: &Path, bytes: &[u8], may_replace: bool) -> io::Result<()> {
-    let replaced = match fs::metadata(path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => None,
-        old => Some(old?).filter(|_| may_replace),
-    };
-    match replaced {
-        // A device, such as /dev/stdout.
-        Some(old) if !old.is_file() => return fs::write(path, bytes),
-        Some(old) => {
-            let path = fs::canonicalize(path)?;
-            // Its name does not grow with the file's, which may be as long as a name can be.
-            let next = path.with_file_name(format!("larkspur-{:08x}.new", rand::random::<u32>()));
-            let written = write_new(&next, bytes)
-                .and_then(|()| fs::set_permissions(&next, old.permissions()))
-                .and_then(|()| fs::rename(&next, path));
-            written.inspect_err(|_| _ = fs::remove_file(&next))?;
-        }
-        // Nothing is there to lose. A link that leads nowhere is followed, as by a shell.
-        None if may_replace => write_synced(File::create(path)?, bytes)?,
-        None => write_new(path, bytes)?,
-    }
-    File::open(fs::canonicalize(path)?.with_file_name("."))?.sync_all()
-}
-
-fn write_new(path: &Path, bytes: &[u8]) -> io::Result<()> {
-    write_synced(File::create_new(path)?, bytes)
-}
-
-fn write_synced(mut file: File, bytes: &[u8]) -> io::Result<()> {
-    file.write_all(bytes).and_then(|()| file.sync_all())
-}
-
 pub fn read(path: &Path) -> Result<Vec<u8>> {
-    larkspur_store::small_file::read(path)
+    small_file::read(path)
         .with_context(|| format!("cannot read {}", path.display()))
         .advise("check that the path names a file that you can read")
 }

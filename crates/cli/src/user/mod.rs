@@ -13,16 +13,17 @@ mod signing;
 use anyhow::{Context, anyhow};
 use larkspur_client::{Certificates, Client, Code, Contradiction, Error, Options};
 use larkspur_proof::codec::Codec;
+use larkspur_store::small_file::{self, Writing};
 
 pub use self::{
     accusation::Accusation,
-    document::Document,
+    document::{Document, read_unwrapped},
     fate::{Held, dead},
     files::{OutArgs, kind_of, read, transaction_in},
     promise::Promise,
     proofs::{
         Summary, committees_for, decode_proof, invalid, learn, learn_epoch_of, learn_file,
-        read_proof, verify_proof, wait_for_epoch_of,
+        read_closing_proofs, read_proof, verify_proof, wait_for_epoch_of,
     },
     receipt::{Receipt, Settlement},
     signing::{TransactionArgs, predecessor, require_network},
@@ -104,7 +105,7 @@ fn keep_files(files: Vec<(&str, Vec<u8>)>) -> anyhow::Result<Vec<String>> {
     let number = rand::random::<u32>();
     for (side, (extension, bytes)) in ('a'..).zip(files) {
         let name = format!("contradiction-{number}-{side}.{extension}");
-        files::write_durably(name.as_ref(), &bytes, false)
+        small_file::write(name.as_ref(), &bytes, Writing::NEW)
             .with_context(|| format!("cannot write {name}"))?;
         names.push(name);
     }

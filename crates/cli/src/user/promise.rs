@@ -6,7 +6,7 @@ use anyhow::anyhow;
 use larkspur_client::{Client, Inclusion};
 use larkspur_proof::{AbsenceProof, codec::Codec};
 
-use super::{AFTER_A_FORK, committees_for, keep_files, proofs::encode, read_proof};
+use super::{AFTER_A_FORK, keep_files, proofs::encode, read_proof};
 use crate::common::{Exit, Failure, Result};
 
 /// The verified proof in a file that the user named, if it holds one.
@@ -15,7 +15,6 @@ pub struct Promise(pub Option<Inclusion>);
 
 impl Promise {
     pub async fn in_file(path: &Path, client: &Client) -> Self {
-        committees_for(client, path).await;
         Self(read_proof(path, client).await.ok())
     }
 

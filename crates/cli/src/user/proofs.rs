@@ -10,12 +10,12 @@ use anyhow::{Context, anyhow};
 use base64::{Engine, prelude::BASE64_STANDARD};
 use larkspur_client::{Client, Contradiction, Inclusion};
 use larkspur_proof::{
-    CertificateKind, Committees, ConfirmedHeader, Error, Evidence, Height, Position,
+    CertificateKind, Committees, ConfirmedHeader, Error, Evidence, Header, Height, Position,
     Preconfirmation, PublicKey, SettlementProof, Transaction, TxId, codec::Codec,
 };
 use serde::Serialize;
 
-use super::{OutArgs, explain, kind_of, preview, read};
+use super::{OutArgs, explain, kind_of, preview, read_unwrapped};
 use crate::common::{Advise, Exit, Failure, Result};
 
 /// Over a thousand changes of a committee of 100.
@@ -23,14 +23,18 @@ const MAX_CLOSING_PROOFS_MIB: u64 = 64;
 
 /// Reads a proof of any kind, fetches any closing proofs that it needs, and verifies it.
 pub async fn read_proof(path: &Path, client: &Client) -> Result<Inclusion> {
-    let inclusion = decode_proof(path, read(path)?)?;
+    let inclusion = decode_proof(path, read_unwrapped(path)?)?;
     learn_epoch_of(&inclusion, client).await?;
     verify_proof(path, &inclusion, client).await.map(|()| inclusion)
 }
 
 /// It fails if too few answer, as the proof could then only seem false.
 pub async fn learn_epoch_of(inclusion: &Inclusion, client: &Client) -> Result {
-    match inclusion.header().filter(|it| it.network == client.committee().network()) {
+    learn_epoch(inclusion.header(), client).await
+}
+
+async fn learn_epoch(header: Option<&Header>, client: &Client) -> Result {
+    match header.filter(|it| it.network == client.committee().network()) {
         Some(header) => client.learn_epoch(header.epoch).await.map_err(explain),
         None => Ok(()),
     }
@@ -38,7 +42,9 @@ pub async fn learn_epoch_of(inclusion: &Inclusion, client: &Client) -> Result {
 
 /// For a command that waits: outlasts an outage in which the file's epoch cannot be learnt.
 pub async fn wait_for_epoch_of(path: &Path, client: &Client) {
-    let Ok(inclusion) = read(path).and_then(|bytes| decode_proof(path, bytes)) else { return };
+    let Ok(inclusion) = read_unwrapped(path).and_then(|bytes| decode_proof(path, bytes)) else {
+        return;
+    };
     while learn_epoch_of(&inclusion, client).await.is_err_and(|it| it.exit() == Exit::Failed) {
         tokio::time::sleep(Duration::from_secs(1)).await;
     }
@@ -79,31 +85,30 @@ pub fn decode_proof(path: &Path, bytes: Vec<u8>) -> Result<Inclusion> {
 }
 
 /// What `client` trusts, once it has fetched any closing proofs that the file at `path` needs.
-pub async fn committees_for(client: &Client, path: &Path) -> Committees {
-    let epoch = read(path).ok().and_then(epoch_of);
-    if epoch > Some(client.committees().newest().epoch()) {
-        // If that fails, verifying the file says what is missing.
-        _ = client.refresh_committees().await;
-    }
-    client.committees()
+pub async fn committees_for(client: &Client, path: &Path) -> Result<Committees> {
+    learn_epoch(header_in(read_unwrapped(path)?).as_ref(), client).await?;
+    Ok(client.committees())
 }
 
-/// The epoch that a file names, if it holds a header.
-fn epoch_of(bytes: Vec<u8>) -> Option<u64> {
+fn header_in(bytes: Vec<u8>) -> Option<Header> {
     Some(match bytes.first_chunk()? {
-        b"LKPC" => Preconfirmation::from_bytes(bytes).ok()?.header().epoch,
-        b"LKSP" => SettlementProof::from_bytes(bytes).ok()?.header.epoch,
-        b"LKEV" => Evidence::from_bytes(bytes).ok()?.first.certified.header().epoch,
-        _ => ConfirmedHeader::from_bytes(bytes).ok()?.header().epoch,
+        b"LKPC" => Preconfirmation::from_bytes(bytes).ok()?.header().clone(),
+        b"LKSP" => SettlementProof::from_bytes(bytes).ok()?.header,
+        b"LKEV" => Evidence::from_bytes(bytes).ok()?.first.certified.header().clone(),
+        _ => ConfirmedHeader::from_bytes(bytes).ok()?.header().clone(),
     })
 }
 
 /// Verifies a file of closing proofs, and adds them to `known`.
 pub fn learn_file(path: &Path, known: &mut Committees) -> Result {
-    let bytes = larkspur_store::small_file::read_at_most(path, MAX_CLOSING_PROOFS_MIB)
+    learn(path, read_closing_proofs(path)?, known)
+}
+
+/// Such a file may be larger than any other.
+pub fn read_closing_proofs(path: &Path) -> Result<Vec<u8>> {
+    larkspur_store::small_file::read_at_most(path, MAX_CLOSING_PROOFS_MIB)
         .with_context(|| format!("cannot read {}", path.display()))
-        .advise("make the file with `larkspur epoch fetch --out FILE`")?;
-    learn(path, bytes, known)
+        .advise("make the file with `larkspur epoch fetch --out FILE`")
 }
 
 /// The same for closing proofs that have been read from `path`.

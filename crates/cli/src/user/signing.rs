@@ -12,7 +12,8 @@ use larkspur_client::{Client, Code, Refusal};
 use larkspur_proof::{Committee, Parameters, SecretKey, Transaction, TransactionDraft, TxId, Via};
 
 use super::{
-    NOBODY_ANSWERS, OutArgs, Promise, explain, kind_of, payload::PayloadArgs, read, transaction_in,
+    NOBODY_ANSWERS, OutArgs, Promise, explain, kind_of, payload::PayloadArgs, read, read_unwrapped,
+    transaction_in,
 };
 use crate::common::{Advise, Exit, Failure, Output, Result};
 
@@ -48,7 +49,7 @@ impl TransactionArgs {
         output: Output,
     ) -> Result<Transaction> {
         if let Some(path) = &self.again {
-            let bytes = read(path)?;
+            let bytes = read_unwrapped(path)?;
             let (name, kind) = (path.display(), kind_of(&bytes));
             let transaction = transaction_in(&bytes)
                 .with_context(|| format!("{name} holds no signed transaction: it is {kind}"))
@@ -203,7 +204,7 @@ pub fn predecessor(text: &str, committee: &Committee) -> Result<TxId> {
         return Ok(id);
     }
     let advice = "give --after an id of 80 hex digits, or the transaction's .lktx or .lkpc file";
-    let bytes = read(text.as_ref()).map_err(|failure| failure.advise(advice))?;
+    let bytes = read_unwrapped(text.as_ref()).map_err(|failure| failure.advise(advice))?;
     let transaction = transaction_in(&bytes)
         .with_context(|| format!("{text} holds no signed transaction: it is {}", kind_of(&bytes)))
         .advise(advice)?;

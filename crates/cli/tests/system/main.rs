@@ -11,6 +11,7 @@ mod damage;
 mod disks;
 mod epochs;
 mod ethereum;
+mod files;
 mod flood;
 mod followers;
 mod known_issues;

@@ -8,6 +8,7 @@ mod known_issues;
 mod ledger;
 mod link;
 mod member;
+mod providers;
 mod reading;
 mod stage;
 mod submitting;

@@ -428,6 +428,15 @@ async fn the_log_is_read_in_order_from_a_ledger_with_few_feeds_to_spare() {
 /// Waits in simulated time for a ledger that is down during the seconds `down`, and that has been
 /// sent nothing until the second `settles`. Gives the height that the check takes to be settled.
 async fn wait_for_ledger(down: Range<u64>, settles: u64) -> Result<Height, Error> {
+    wait_for_stalling_ledger(down, 0..0, settles).await
+}
+
+/// It closes a round each second, except during the seconds `stalled`.
+async fn wait_for_stalling_ledger(
+    down: Range<u64>,
+    stalled: Range<u64>,
+    settles: u64,
+) -> Result<Height, Error> {
     let (fixture, began) = (Fixture::new(4), Instant::now());
     let mut log = fixture.log();
     let behind = log.round(Round(1), START_MS, Digest::ZERO, Vec::new()).round;
@@ -438,7 +447,9 @@ async fn wait_for_ledger(down: Range<u64>, settles: u64) -> Result<Height, Error
         if down.contains(&second) {
             return Err(Code::Unreachable.into());
         }
-        let round = if second < settles { &behind } else { &settled };
+        let mut round = if second < settles { &behind } else { &settled }.clone();
+        round.header.round =
+            Round(1 + if stalled.contains(&second) { stalled.start } else { second });
         let (posted_height, final_round) = (round.header.settled_height.0, round.to_bytes().into());
         Ok(v1::LedgerStatus { posted_height, final_round, round_ms: 1_000, ..Default::default() })
     };
@@ -460,8 +471,8 @@ async fn a_check_gives_up_on_either_fault_after_its_minute() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it goes on to judge what could not settle")]
-async fn known_issue_a_check_calls_a_stalled_ledger_a_broken_promise() {
-    let waited = wait_for_ledger(0..0, u64::MAX).await;
+async fn a_check_does_not_call_a_stalled_ledger_a_broken_promise() {
+    assert_eq!(wait_for_stalling_ledger(0..0, 10..65, 70).await.unwrap(), Height(1));
+    let waited = wait_for_stalling_ledger(0..0, 0..u64::MAX, u64::MAX).await;
     assert!(waited.is_err(), "it goes on to judge what could not settle");
 }

@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, fs, io::Read, path::Path};
 
 use flate2::{Compression, read::GzDecoder, write::GzEncoder};
+use larkspur_store::small_file::{self, Writing};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -207,7 +208,7 @@ impl Tally {
 
     /// Writes it to a file, for the same build to [`load`](Self::load) elsewhere.
     pub fn save(&self, path: &Path) -> Result<(), Error> {
-        fs::write(path, self.to_bytes()).doing_to("write", path)
+        small_file::write(path, &self.to_bytes(), Writing::REPLACING).doing_to("write", path)
     }
 
     /// Reads what [`save`](Self::save) wrote.
