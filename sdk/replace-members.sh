@@ -1,12 +1,12 @@
 #!/usr/bin/env bash
-# replace-members.sh DIR: for the SDKs' tests. Replaces all four members of the `larkspur dev` network
+# replace-members.sh DIR [FLAGS OF THE PLAN]: for the SDKs' tests. Replaces all four members of the `larkspur dev` network
 # in DIR, by the commands of docs/operate/changes.md. It prints a line once the old members may be switched
 # off, and runs the new ones until its input ends.
 set -euo pipefail
 cd "$1"
 export LARKSPUR_COMMITTEE=committee.json
 binary=${LARKSPUR_BIN:-larkspur}
-trap 'jobs -p | xargs -r kill; wait' EXIT
+trap 'jobs -p | xargs -r kill -KILL 2>/dev/null || true; wait 2>/dev/null' EXIT
 
 field() { python3 -c 'import json, sys; print(json.load(sys.stdin)[sys.argv[1]])' "$1"; }
 until_in_standby() {
@@ -32,12 +32,13 @@ sys.stdin.read()'
 read -ra at <&"${PORTS[0]}"
 
 fingerprint=$("$binary" status --json | field fingerprint)
-changes=()
+changes=("${@:2}")
 for n in 0 1 2 3; do
   "$binary" setup member --dir "new-$n" --name "new-$n" --peer-address "${at[n]}" --url "http://${at[n + 4]}"
   "$binary" setup join --dir "new-$n" --committee committee.json --fingerprint "$fingerprint" --standby \
     --peer-listen "${at[n]}" --api-listen "${at[n + 4]}" --admin-listen "${at[n + 8]}"
   "$binary" member --config "new-$n/member.toml" 2>"new-$n/log" &
+  echo $! >"new-$n/pid"
   changes+=(--replace "member-$n=new-$n/entry.json")
 done >/dev/null
 for joiner in new-?; do until_in_standby "$joiner"; done

@@ -2,7 +2,7 @@ use std::path::Path;
 
 use anyhow::anyhow;
 use larkspur_client::{Fate, Options};
-use larkspur_proof::codec::Codec;
+use larkspur_proof::{FinalRound, codec::Codec};
 use serde_json::json;
 
 use crate::{
@@ -26,8 +26,8 @@ pub struct Args {
     // step needs to know whether to sign again. There is no gain to measure (journal 080).
     #[arg(long)]
     wait: bool,
-    /// On Ethereum: the --ledger-listen of a follower that you run. Its word is taken that the
-    /// transaction has not settled. Without it, only a ledger-only transaction is ever found dead
+    /// On Ethereum: the --ledger-listen of a follower that you run. Minutes of its log are read, to show
+    /// that the transaction has not settled. Without it, only a ledger-only transaction is ever found dead
     #[arg(long, value_name = "URL")]
     own_follower: Option<String>,
     #[command(flatten)]
@@ -72,8 +72,9 @@ pub async fn run(args: Args, output: Output) -> Result {
         Fate::Dead(proof) => {
             promise.check_absence(&proof)?;
             let save = || args.out.write(Some(&held.id()), "lkap", &proof.to_bytes());
-            // On Ethereum there is no proof that anybody else could check.
-            let file = (args.out.is_given() && !is_on_ethereum).then(save).transpose()?;
+            // Without the ledger's signature there is no proof that anybody else could check.
+            let is_signed = proof.signature != FinalRound::NO_SIGNATURE;
+            let file = (args.out.is_given() && is_signed).then(save).transpose()?;
             output.print(&json!({ "fate": "dead", "id": held.id(), "file": file }), "dead")?;
             Err(user::dead(&proof))
         }

@@ -46,6 +46,7 @@ impl Client {
             ledger_watch: Default::default(),
             runtime: Handle::current(),
             newest_seen: Default::default(),
+            searches: Default::default(),
         });
         Ok(Self { network, driver: Arc::default(), runtime: Handle::current() })
     }

@@ -11,8 +11,8 @@ use crate::{Client, Error, Inclusion, Key, ledger::poll};
 pub enum Fate {
     /// No: it is final, behind the settled head or ahead of it.
     Settled(Box<Inclusion>),
-    /// Yes: it has no position and can never get one. The proof has been verified. On Ethereum it has
-    /// no signature, and convinces nobody else.
+    /// Yes: it has no position and can never get one. The proof has been verified. On Ethereum, or once
+    /// the ledger has pruned that far, it has no signature, and convinces nobody else.
     Dead(Box<AbsenceProof>),
     /// Not yet: it may still settle. Send the same bytes again, or ask later.
     Unknown,
@@ -25,9 +25,26 @@ impl Client {
     pub async fn fate(&self, transaction: &Transaction) -> Result<Fate, Error> {
         // This ledger knows nothing of one that is damaged or is another network's.
         transaction.verify_signed(self.committee()).map_err(Refusal::from)?;
-        if self.is_on_ethereum() {
-            return self.fate_on_ethereum(transaction).await;
-        }
+        let is_on_ethereum = self.is_on_ethereum();
+        let served = match is_on_ethereum {
+            true => self.fate_on_ethereum(transaction).await,
+            false => self.fate_by_stand_in(transaction).await,
+        };
+        let round = match served {
+            // So far that is the follower's word.
+            Ok(Fate::Dead(proof)) if is_on_ethereum && !transaction.is_ledger_only() => proof.round,
+            Err(error)
+                if error.code() == Some(Code::Pruned)
+                    && (!is_on_ethereum || self.network.options.is_own_follower) =>
+            {
+                self.ledger_status().await?.final_round.ok_or(error)?
+            }
+            served => return served,
+        };
+        self.fate_in_log(transaction, round).await
+    }
+
+    async fn fate_by_stand_in(&self, transaction: &Transaction) -> Result<Fate, Error> {
         if let Some(inclusion) = self.ledger_inclusion(Key::Id(*transaction.id())).await? {
             let is_final = inclusion.is_final();
             return Ok(if is_final { Fate::Settled(inclusion.into()) } else { Fate::Unknown });

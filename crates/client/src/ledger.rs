@@ -201,7 +201,7 @@ impl Client {
         Ok(Batch { certified, ..batch })
     }
 
-    async fn read_round(
+    pub(crate) async fn read_round(
         &self,
         round: Round,
         call: Option<Streaming<v1::RoundsResponse>>,

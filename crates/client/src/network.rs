@@ -12,6 +12,7 @@ use tokio::{runtime::Handle, sync::watch};
 
 use crate::{
     Certificates, EthereumNode, Token, epochs::LedgerWatch, feed::NewestSeen, roster::Roster,
+    search::Searches,
 };
 
 /// How a [`Client`](crate::Client) behaves. The defaults suit a committee on one continent.
@@ -27,10 +28,10 @@ pub struct Options {
     /// On a network that settles on Ethereum, the node that says what is final. Pre-confirmations and
     /// certified feeds need none. All that rests on a round fails without it, with `NeedsChain`.
     pub ethereum: Option<Arc<dyn EthereumNode>>,
-    /// On Ethereum: `ledger_url` is the caller's own follower, whose word is taken that a transaction
-    /// is not in the settled log. Otherwise only a ledger-only transaction is ever found dead.
-    // Gains the answer "dead" for any transaction; there is no gain to measure. Off because a follower
-    // that lies can make its user pay twice. Turn it on only for a follower that you run (journal 880).
+    /// On Ethereum: `ledger_url` is the caller's own follower, from which minutes of the log are read
+    /// to show that a transaction is not in it. Otherwise only a ledger-only one is ever found dead.
+    // Gains the answer "dead" for any transaction. Off because that reads gigabytes on a busy network.
+    // Turn it on for a follower that you run (journals 880 and 1413).
     pub is_own_follower: bool,
     /// The credential to submit with. Without one, the client shares the anonymous allowance.
     pub token: Option<Token>,
@@ -93,6 +94,7 @@ pub(crate) struct Network {
     pub roster: Mutex<Arc<Roster>>,
     pub ledger_watch: LedgerWatch,
     pub newest_seen: watch::Sender<NewestSeen>,
+    pub searches: Searches,
     pub runtime: Handle,
 }
 

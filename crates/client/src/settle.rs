@@ -72,7 +72,7 @@ impl Client {
     }
 
     /// A verified round, and at least one path that is not. `None` if the first height is not settled.
-    async fn header_paths(
+    pub(crate) async fn header_paths(
         &self,
         heights: Vec<u64>,
     ) -> Result<Option<(FinalRound, Vec<Path>)>, Error> {

@@ -6,7 +6,7 @@ import signal
 from asyncio.subprocess import PIPE
 from contextlib import aclosing
 
-from conftest import ROOT
+from conftest import ROOT, needs_founders, needs_stand_in
 
 from larkspur import Client, Confirmed, SenderKey, Settled
 
@@ -14,6 +14,8 @@ KEY = SenderKey.generate()
 TIMEOUT_S = 120
 
 
+@needs_founders
+@needs_stand_in
 async def test_payments_a_stream_and_a_feed_go_on_while_every_member_is_replaced(own_dev):
     committee, followed, single, ordered = own_dev.committee, {}, [], []
 

@@ -6,7 +6,7 @@ from urllib.parse import urlsplit
 
 import grpc
 import pytest
-from conftest import Dev
+from conftest import Dev, needs_founders
 
 from larkspur import Refusal
 from larkspur._rpc import Server
@@ -16,6 +16,7 @@ from larkspur.v1.member_pb2 import MemberStatus, StatusRequest
 NOTICE_S = 15
 
 
+@needs_founders
 async def test_a_forgotten_connection_is_replaced_in_time_for_a_submission(dev: Dev) -> None:
     member = urlsplit(dev.committee.members[0].url)
     known: set[asyncio.StreamWriter] = set()

@@ -11,7 +11,7 @@ import sys
 from contextlib import aclosing
 
 import pytest
-from conftest import COMMITTEES, ROOT, vector
+from conftest import COMMITTEES, ROOT, needs_stand_in, vector
 
 from larkspur import Client, Transaction
 
@@ -31,6 +31,7 @@ def python(dev, *arguments):
 
 
 @pytest.mark.parametrize("path", ["sdk/python/README.md", "docs/integrate/python.md"])
+@needs_stand_in
 def test_the_first_program(dev, path):
     assert NEW_WALLET in (ROOT / path).read_text()
     assert "confirmed at" in (output := python(dev, "-c", blocks(path)[0]))
@@ -38,6 +39,7 @@ def test_the_first_program(dev, path):
     assert len(blocks(path)[0].splitlines()) < 30
 
 
+@needs_stand_in
 async def test_the_rest_of_the_guide(dev, monkeypatch):
     monkeypatch.chdir(dev.dir)
     first, *rest = blocks("docs/integrate/python.md")
@@ -57,6 +59,7 @@ async def test_the_rest_of_the_guide(dev, monkeypatch):
     assert names["culprits"](verifier, vector("evidence", "another parent"))
 
 
+@needs_stand_in
 def test_the_market_maker(dev):
     script = ROOT / "examples/market-maker/market_maker.py"
     output = python(dev, script, "--rate", "300", "--seconds", "2")
@@ -77,6 +80,7 @@ def test_the_newest_quote_stands_in_whatever_order_the_log_has_them():
         assert book.standing[b"maker"].bid == 2
 
 
+@needs_stand_in
 async def test_the_market_maker_accounts_for_every_quote_after_it_is_killed(own_dev):
     script, outbox = ROOT / "examples/market-maker/market_maker.py", own_dev.dir / "quotes.outbox"
     command = [sys.executable, script, "--rate", "100", "--seconds", "600"]

@@ -6,7 +6,7 @@ from contextlib import aclosing
 from dataclasses import replace
 
 import pytest
-from conftest import ROOT, run_dev
+from conftest import ON_ETHEREUM, run_dev
 
 from larkspur import (
     Client,
@@ -26,9 +26,7 @@ TIMEOUT_S = 120
 
 @pytest.fixture(scope="module")
 def chain(tmp_path_factory):
-    anvil = ROOT / "contracts/node_modules/.bin/anvil"
-    flags = ["--ledger=ethereum", f"--anvil={anvil}", "--round-seconds=1"]
-    with run_dev(tmp_path_factory.mktemp("ethereum"), flags) as running:
+    with run_dev(tmp_path_factory.mktemp("ethereum"), ON_ETHEREUM) as running:
         yield running
 
 

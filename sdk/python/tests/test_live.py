@@ -10,6 +10,7 @@ from dataclasses import replace
 from urllib.parse import urlsplit
 
 import pytest
+from conftest import needs_stand_in
 
 from larkspur import (
     Client,
@@ -66,9 +67,12 @@ async def test_a_payment_is_confirmed_found_and_settled_at_one_position(dev):
         assert (await client.lookup(preconfirmation.id)).position == preconfirmation.position
         assert (await client.lookup(preconfirmation.position)).transaction == transaction
         assert (await client.final_round()).settled_head > preconfirmation.position
-        assert isinstance(await client.force(transaction), SettlementProof)
+        if not dev.committee.contract:
+            assert isinstance(await client.force(transaction), SettlementProof)
     (dev.dir / "python.lkpc").write_bytes(preconfirmation.encoded)
-    subprocess.run([os.environ["LARKSPUR_BIN"], "verify", "python.lkpc"], cwd=dev.dir, check=True)
+    (dev.dir / "python.lkcp").write_bytes(client.committees.closing_proofs)
+    verify = "verify", "python.lkpc", "--closing-proofs=python.lkcp"
+    subprocess.run([os.environ["LARKSPUR_BIN"], *verify], cwd=dev.dir, check=True)
 
 
 async def test_pre_confirmations_of_several_batches_are_joined_to_their_settlement(dev):
@@ -83,7 +87,7 @@ async def test_pre_confirmations_of_several_batches_are_joined_to_their_settleme
         far = replace(held[0], certified=replace(held[0].certified, header=header))
         unsettled, *proofs = await client.settle([far, *held])
         assert unsettled is None
-        assert proofs == [client.verifier.settlement_proof(proof.encoded) for proof in proofs]
+        assert proofs == [await client.verify(proof.encoded) for proof in proofs]
         assert [(it.id, it.position) for it in proofs] == [(it.id, it.position) for it in held]
         with pytest.raises(Invalid, match="not in that slot"):
             await client.settle([replace(held[0], slot=held[5].slot)])
@@ -102,10 +106,12 @@ async def test_refusals_carry_their_codes(dev):
         for code, transaction in cases.items():
             outcome = await client.submit(transaction)
             assert isinstance(outcome, Refused) and outcome.refusal.code == code, outcome
-        with pytest.raises(Refusal, match="bad_signature"):
-            await client.force(forged)
+        if not dev.committee.contract:
+            with pytest.raises(Refusal, match="bad_signature"):
+                await client.force(forged)
 
 
+@needs_stand_in
 async def test_a_committee_only_transaction_is_confirmed_and_cannot_be_forced(dev):
     quote = KEY.sign(dev.committee, b"bid 99", committee_only=True)
     async with Client(dev.committee) as client:
@@ -211,6 +217,7 @@ async def test_a_batch_that_is_slow_on_our_own_link_is_not_taken_for_silence(dev
             assert (large.position, large.transaction) in (await anext(feed)).entries
 
 
+@needs_stand_in
 async def test_forcing_needs_no_member(own_dev):
     for pid in own_dev.pids:
         os.kill(pid, signal.SIGKILL)

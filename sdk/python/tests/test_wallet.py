@@ -8,7 +8,7 @@ from contextlib import aclosing
 from dataclasses import replace
 
 import pytest
-from conftest import COMMITTEES, vector
+from conftest import COMMITTEES, needs_stand_in, vector
 
 from larkspur import (
     Cancelled,
@@ -82,6 +82,11 @@ class Story:
         assert not offline.unfinished()
         again = await offline.pay("k", self.payload)
         assert isinstance(again, kind) and again == await offline.cancel("k")
+        nobody = "http://127.0.0.1:0"
+        first = self.client.committees.pinned
+        members = tuple(replace(member, url=nobody) for member in first.members)
+        async with Client(replace(first, members=members, ledger_url=nobody)) as restarted:
+            assert await Wallet(restarted, KEY, self.dir).cancel("k") == again
         if kind is Paid:
             await self.client.wait_settled(payment.transaction.id)
             assert again.transaction == payment.transaction
@@ -178,6 +183,7 @@ async def test_one_that_members_call_expired_is_not_replaced_if_it_settles(it):
     await it.ends(Paid, payment)
 
 
+@needs_stand_in
 async def test_one_that_members_call_expired_can_still_be_forced(it):
     wallet = it.refusing("expired", deadline_s=1.5)
     kept = await wallet.pay("k", it.payload)
@@ -199,6 +205,7 @@ async def test_a_payment_and_its_cancellation_agree(it):
 
 
 @pytest.mark.parametrize("was_begun", [True, False])
+@needs_stand_in
 async def test_forcing_goes_on_with_the_same_payment(it, was_begun):
     if was_begun:
         await it.refusing("token_missing").pay("k", it.payload)
@@ -207,6 +214,7 @@ async def test_forcing_goes_on_with_the_same_payment(it, was_begun):
     await it.ends(Paid, paid)
 
 
+@needs_stand_in
 async def test_a_payment_is_forced_before_it_expires_if_members_are_silent(it):
     wallet = it.faulty(lambda _: asyncio.Future(), deadline_s=120, lifetime_ms=8_000)
     await it.ends(Paid, await wallet.pay("k", it.payload))
@@ -262,6 +270,7 @@ async def test_a_transaction_and_its_names_are_synced_before_it_is_sent(it, monk
         assert synced >= {path.stat().st_ino for path in (*written, it.dir, it.dir.parent)}
 
 
+@needs_stand_in
 async def test_a_till_takes_only_the_payment_that_it_expects(it, monkeypatch):
     # The ledger's proof must not come first, as only a pre-confirmation shows its transaction.
     monkeypatch.setattr(it.client, "wait_fate", lambda _: asyncio.Future())

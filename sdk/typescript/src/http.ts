@@ -66,6 +66,11 @@ export async function readJson(response: HttpResponse): Promise<Json> {
   return parseJson(await readText(response, MAX_ANSWER_CHARS));
 }
 
+/** For an answer that may be as large as a batch. */
+export async function readLargeJson(response: HttpResponse): Promise<Json> {
+  return parseJson(await readText(response, MAX_LINE_CHARS));
+}
+
 /** Its items may be anything. */
 export async function readJsonList(response: HttpResponse): Promise<Json[]> {
   const { list } = parseJson(`{"list":${await readText(response, MAX_LIST_CHARS)}}`);

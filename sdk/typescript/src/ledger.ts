@@ -37,6 +37,7 @@ import {
 } from "./proof/settlement.js";
 import { checkSigned, type Transaction } from "./proof/transaction.js";
 import { type Code, isFinal, Refusal } from "./refusal.js";
+import { Searches } from "./search.js";
 import { Scope, sleep } from "./time.js";
 import { abortable } from "./transport.js";
 import { Verifier } from "./verifier.js";
@@ -92,11 +93,11 @@ export type Fate =
 export interface LedgerOptions {
   /** A JSON-RPC node that you trust to say what is final. Without it, calls throw `needs_chain`. */
   ethereumUrl?: string;
-  // Gains the answer "dead" for any transaction; there is no gain to measure. Off because a follower
-  // that lies can make its user pay twice. Turn it on only for a follower that you run (journal 880).
+  // Gains the answer "dead" for any transaction. Off because that reads gigabytes on a busy network.
+  // Turn it on for a follower that you run (journals 880 and 1413).
   /**
-   * `url` is your own follower, whose word is taken that a transaction has not settled. Otherwise
-   * only a ledger-only transaction is ever found dead.
+   * `url` is your own follower, from which minutes of the log are read to show that a transaction has
+   * not settled. Otherwise only a ledger-only transaction is ever found dead.
    */
   isOwnFollower?: boolean;
   /** Whom to ask where a ledger that does not answer has moved to. By default, every member. */
@@ -111,6 +112,7 @@ export class Ledger {
   readonly #epochs: Epochs;
   readonly #node: EthereumNode | undefined;
   readonly #isOwnFollower: boolean;
+  readonly #searches = new Searches();
   readonly #memberUrls: () => readonly string[];
 
   /** Without `url`, the ledger is where the newest committee's file says. */
@@ -360,11 +362,40 @@ export class Ledger {
       // This ledger knows nothing of one that is damaged or is another network's.
       throw error instanceof ProofError ? new Refusal(error.code, error.message) : error;
     }
-    const [{ id }, node] = [transaction, this.#node];
-    const deadBy = (round: FinalRound): Fate => ({
-      status: "dead",
-      proof: { id, transaction, round, bytes: new Uint8Array() },
+    let round;
+    try {
+      const served = await this.#servedFate(transaction, options);
+      if (served.status !== "dead" || !this.#node || transaction.ledgerOnly) return served;
+      // So far that is the follower's word.
+      round = served.proof.round;
+    } catch (error) {
+      const isPruned = error instanceof Refusal && error.code === "pruned";
+      if (!isPruned || (this.#node && !this.#isOwnFollower)) throw error;
+      round = await this.finalRound(options);
+    }
+    const hasPassed = round && decides(round, { ...transaction, ledgerOnly: false });
+    return hasPassed ? this.#fateInLog(transaction, round!, options) : { status: "unknown" };
+  }
+
+  async #fateInLog(
+    transaction: Transaction,
+    round: FinalRound,
+    options: CallOptions,
+  ): Promise<Fate> {
+    const answer = await this.#call(undefined, options, (url, signal) => {
+      const roundDigest = async (number: bigint) => this.#node?.digest(number, signal);
+      const verifier = this.#epochs.verifierOf(url);
+      return this.#searches.find(transaction, round, { url, signal, verifier, roundDigest });
     });
+    if (answer.status !== "answered") throw answer.refusal;
+    if (!answer.value) return deadBy(round, transaction);
+    const inclusion = await this.inclusion(answer.value, options);
+    const isProved = inclusion?.id === transaction.id && inclusion.stage.startsWith("settled");
+    return isProved ? { status: "settled", inclusion } : { status: "unknown" };
+  }
+
+  async #servedFate(transaction: Transaction, options: CallOptions): Promise<Fate> {
+    const [{ id }, node] = [transaction, this.#node];
     const isUnforced = (node: EthereumNode, { round }: FinalRound) =>
       this.#insist(options, (signal) => node.showsUnforced(id, round, signal));
     if (node && transaction.ledgerOnly) {
@@ -372,7 +403,7 @@ export class Ledger {
       const newest = await this.#insist(options, (signal) => node.newest(signal));
       if (!newest) return { status: "unknown" };
       if (await isUnforced(node, newest)) {
-        return decides(newest, transaction) ? deadBy(newest) : { status: "unknown" };
+        return decides(newest, transaction) ? deadBy(newest, transaction) : { status: "unknown" };
       }
     }
     // Asked first, so that the look-up sees at least what this round settled.
@@ -385,7 +416,7 @@ export class Ledger {
     }
     if (node) {
       const isDead = round && decides(round, transaction) && (await isUnforced(node, round));
-      return isDead ? deadBy(round) : { status: "unknown" };
+      return isDead ? deadBy(round, transaction) : { status: "unknown" };
     }
     const answer = await this.#call("not_found", options, async (url, signal): Promise<Fate> => {
       const body = await readJson(await open(url, "/v1/absences", signal, transaction));
@@ -510,4 +541,12 @@ export class Ledger {
       signal: options.signal,
     });
   }
+}
+
+/** For a transaction that the client itself has found to be absent as of `round`. */
+function deadBy(round: FinalRound, transaction: Transaction): Fate {
+  return {
+    status: "dead",
+    proof: { id: transaction.id, transaction, round, bytes: new Uint8Array() },
+  };
 }

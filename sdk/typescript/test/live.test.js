@@ -8,22 +8,22 @@ import { promisify } from "node:util";
 import {
   Client,
   Committee,
-  Ledger,
   Position,
   Sender,
   verifyForcedReceipt,
   verifyPreconfirmation,
-  verifySettlementProof,
 } from "@larkspur/sdk";
 
 import { GrpcSubmitter } from "../dist/node/stream.js";
-import { binary, startNetwork } from "./network.js";
+import { Ledger, binary, needsStandIn, startNetwork } from "./network.js";
 
 const network = await startNetwork();
 after(network.stop);
 
 const committee = Committee.parse(network.committeeText);
 const ledger = new Ledger(committee);
+/** For offline checks. */
+const trusted = await new Client(committee).refreshCommittees();
 const sender = new Sender();
 /** It starts with member 0. */
 const newClient = () => new Client(committee, { memberUrls: network.members });
@@ -46,7 +46,7 @@ test("either kind of certificate can be asked for, and an early one is upgraded"
     }
     const early = proofs.at(-1);
     const { certified, position } = verifyPreconfirmation(
-      committee,
+      trusted,
       (await hasty.upgrade(early)).bytes,
     );
     assert.deepEqual(
@@ -65,7 +65,16 @@ test("a payment is confirmed, found, accepted by the command line, and settled",
 
   const file = join(network.scratch, "payment.lkpc");
   writeFileSync(file, bytes);
-  await promisify(execFile)(binary, ["verify", file, "--committee", network.committeePath]);
+  const closings = join(network.scratch, "epochs.lkcp");
+  writeFileSync(closings, trusted.closingProofs);
+  await promisify(execFile)(binary, [
+    "verify",
+    file,
+    "--committee",
+    network.committeePath,
+    "--closing-proofs",
+    closings,
+  ]);
 
   assert.equal((await ledger.waitHonoured(preconfirmation)).stage, "settled");
   assert.deepEqual((await client.lookup(id)).position, position);
@@ -95,7 +104,7 @@ test("one stream keeps its order across requests", async (t) => {
   do {
     assert.ok(++rounds <= 3, "the member refuses in every round");
     moved.clear();
-    const client = new Client(committee, { hedgeAfterMs: 60_000 });
+    const client = new Client(trusted, { hedgeAfterMs: 60_000 });
     const transactions = Array.from({ length: 1_000 }, () =>
       sender.sign(committee, new Uint8Array(2_000)),
     );
@@ -105,7 +114,7 @@ test("one stream keeps its order across requests", async (t) => {
     stayed
       .slice(1)
       .forEach(({ position }, index) => assert.ok(position.compare(stayed[index].position) > 0));
-    assert.deepEqual(verifyPreconfirmation(committee, proofs[999].bytes), proofs[999]);
+    assert.deepEqual(verifyPreconfirmation(trusted, proofs[999].bytes), proofs[999]);
   } while (moved.size > 0);
 });
 
@@ -132,10 +141,11 @@ test("what no member may take is refused for good, with its code", async () => {
     const retry = code === "bad_signature" ? "never" : "check_fate";
     assert.deepEqual([status, refusal.code, refusal.retry], ["refused", code, retry]);
   }
+  if (committee.ledger.contract) return;
   await assert.rejects(ledger.force(cases.bad_signature), { code: "bad_signature" });
 });
 
-test("a committee-only transaction is confirmed, and cannot be forced", async () => {
+test("a committee-only transaction is confirmed, and cannot be forced", needsStandIn, async () => {
   const quote = sender.sign(committee, "bid 99", { committeeOnly: true });
   await assert.rejects(ledger.force(quote), { code: "committee_only" });
   await confirm(newClient(), quote);
@@ -167,13 +177,13 @@ test("pre-confirmations of several batches are joined to their settlement", asyn
   ]);
   assert.equal(unsettled, undefined);
   const place = ({ id, position }) => [id, position];
-  const verified = proofs.map(({ bytes }) => verifySettlementProof(committee, bytes));
+  const verified = await Promise.all(proofs.map(({ bytes }) => new Ledger(trusted).verify(bytes)));
   assert.deepEqual(verified.map(place), held.map(place));
   const moved = { ...held[0], inclusion: held[5].inclusion };
   await assert.rejects(ledger.settle([moved], { timeoutMs: 2_000 }), /not in the slot/);
 });
 
-test("a forced transaction settles where its receipt says", async () => {
+test("a forced transaction settles where its receipt says", needsStandIn, async () => {
   const transaction = sender.sign(committee, "withdraw", { ledgerOnly: true });
   const receipt = await ledger.force(transaction);
   assert.equal(verifyForcedReceipt(committee, receipt.bytes).id, transaction.id);
@@ -213,12 +223,16 @@ test("submitting and following go on when their member is killed", async () => {
   await Promise.all(promised.map((preconfirmation) => ledger.waitHonoured(preconfirmation)));
 });
 
-test("with the whole committee dead, the outcome is unknown and forcing still works", async () => {
-  [1, 2, 3].forEach(network.kill);
-  const transaction = sender.sign(committee, "get me out");
-  assert.equal((await newClient().submit(transaction, { timeoutMs: 1_000 })).status, "unknown");
+test(
+  "with the whole committee dead, the outcome is unknown and forcing still works",
+  needsStandIn,
+  async () => {
+    [1, 2, 3].forEach(network.kill);
+    const transaction = sender.sign(committee, "get me out");
+    assert.equal((await newClient().submit(transaction, { timeoutMs: 1_000 })).status, "unknown");
 
-  let status = await ledger.force(transaction);
-  while (status.stage === "accepted") status = await ledger.inclusion(transaction.id);
-  assert.equal(status.stage, "settled_ahead");
-});
+    let status = await ledger.force(transaction);
+    while (status.stage === "accepted") status = await ledger.inclusion(transaction.id);
+    assert.equal(status.stage, "settled_ahead");
+  },
+);

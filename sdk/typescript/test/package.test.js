@@ -8,7 +8,7 @@ import { test } from "node:test";
 import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
 
-import { startNetwork } from "./network.js";
+import { needsStandIn, startNetwork } from "./network.js";
 
 const run = promisify(execFile);
 const root = fileURLToPath(new URL("..", import.meta.url));
@@ -28,7 +28,7 @@ async function install(project) {
   }
 }
 
-test("the guide's code runs against the packed SDK", async (t) => {
+test("the guide's code runs against the packed SDK", needsStandIn, async (t) => {
   const network = await startNetwork();
   t.after(network.stop);
   await install(network.scratch);

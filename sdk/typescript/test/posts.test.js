@@ -12,6 +12,8 @@ import { startNetwork } from "./network.js";
 const network = await startNetwork();
 const committee = Committee.parse(network.committeeText);
 after(network.stop);
+/** A client that learnt of a change would send everything again. */
+const trusted = await new Client(committee).refreshCommittees();
 
 /** `change` may alter a list of answers. */
 const proxy =
@@ -26,7 +28,7 @@ const proxy =
 /** Submits `count` at once, and one that has expired. Returns the number of each proxy called. */
 async function submit(t, count, payloadBytes, ...proxies) {
   const { urls, calls } = await serve(t, ...proxies);
-  const client = new Client(committee, { memberUrls: urls, httpOnly: true, hedgeAfterMs: 60_000 });
+  const client = new Client(trusted, { memberUrls: urls, httpOnly: true, hedgeAfterMs: 60_000 });
   const sender = new Sender();
   const sent = await sender.signAll(committee, Array(count).fill(new Uint8Array(payloadBytes)));
   const expired = sender.sign(committee, "", { expiryMs: 1n });

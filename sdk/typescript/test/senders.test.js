@@ -36,7 +36,7 @@ async function assertGives(client, expected, onFailover) {
     for (const entry of entries) {
       given.push(summary(entry));
       assert.equal(
-        summary(verifyPreconfirmation(committee, entry.preconfirmation.bytes)),
+        summary(verifyPreconfirmation(client.committees, entry.preconfirmation.bytes)),
         summary(entry),
       );
     }

@@ -11,7 +11,6 @@ import { after, describe, test } from "node:test";
 import {
   Client,
   Committee,
-  Ledger,
   Refusal,
   Sender,
   verifyBatch,
@@ -20,7 +19,7 @@ import {
   Wallet,
 } from "@larkspur/sdk";
 
-import { startNetwork } from "./network.js";
+import { Ledger, needsStandIn, startNetwork } from "./network.js";
 import { committees, vector } from "./vectors.js";
 
 const network = await startNetwork();
@@ -57,13 +56,18 @@ async function inLog(payload) {
 }
 
 /** `tell` returns the payment, which must be all that the log has of it. `faulty` has its own `submit`. */
-function story(name, tell) {
-  test(name, async () => {
+function story(name, tell, options = {}) {
+  test(name, options, async () => {
     const payload = `pay 5 ${randomUUID()}`;
     const dir = await newDirectory();
     const faulty = (submit, lifetimeMs) =>
       new Wallet(clientWith(submit), sender, dir, { ledger, lifetimeMs });
-    const payment = await tell({ wallet: new Wallet(client, sender, dir), faulty, payload, dir });
+    const payment = await tell({
+      wallet: new Wallet(client, sender, dir, committee.ledger.contract && { ledger }),
+      faulty,
+      payload,
+      dir,
+    });
     assert.notEqual(payment.status, "unknown");
     if (payment.status === "paid") await ledger.waitSettled(payment.transaction.id);
     assert.deepEqual(
@@ -76,7 +80,13 @@ function story(name, tell) {
     assert.equal((await faulty(crash).cancel("k")).status, payment.status);
     if (payment.status !== "paid") return;
     const expected = { sender: sender.publicKey, payload, transaction: payment.transaction.bytes };
-    assert.deepEqual(verifyPayment(committee, payment.proof, expected).position, payment.position);
+    assert.deepEqual(
+      (await new Ledger(committee).verifyPayment(payment.proof, expected)).position,
+      payment.position,
+    );
+    const nobody = "http://127.0.0.1:0";
+    const restarted = new Client(committee, { memberUrls: [nobody], ledgerUrl: nobody });
+    expect("paid", await new Wallet(restarted, sender, dir).cancel("k"));
   });
 }
 
@@ -174,6 +184,7 @@ describe("a payment is made at most once", { concurrency: 4 }, () => {
       await ledger.force(kept);
       return expect("paid", await wallet.cancel("k"));
     },
+    needsStandIn,
   );
 
   story("after a refusal of what a member sends on", async ({ wallet, faulty, payload }) => {
@@ -196,17 +207,25 @@ describe("a payment is made at most once", { concurrency: 4 }, () => {
     return expect(cancelled.status, paid);
   });
 
-  story("if it is forced while members are silent", async ({ faulty, payload }) => {
-    let forcing;
-    const wallet = faulty((...call) => ((forcing = wallet.force("k", payload)), silent(...call)));
-    const paid = await wallet.pay("k", payload);
-    assert.equal(paid.transaction.id, (await forcing).transaction.id);
-    return paid;
-  });
+  story(
+    "if it is forced while members are silent",
+    async ({ faulty, payload }) => {
+      let forcing;
+      const wallet = faulty((...call) => ((forcing = wallet.force("k", payload)), silent(...call)));
+      const paid = await wallet.pay("k", payload);
+      assert.equal(paid.transaction.id, (await forcing).transaction.id);
+      return paid;
+    },
+    needsStandIn,
+  );
 
-  story("if members are silent until it would expire", async ({ faulty, payload }) => {
-    return expect("paid", await faulty(silent, 8_000).pay("k", payload, { timeoutMs: 120_000 }));
-  });
+  story(
+    "if members are silent until it would expire",
+    async ({ faulty, payload }) => {
+      return expect("paid", await faulty(silent, 8_000).pay("k", payload, { timeoutMs: 120_000 }));
+    },
+    needsStandIn,
+  );
 
   story("if one member falsely says that it has a position", async ({ faulty, payload }) => {
     const lies = [{ ...refused("already_sequenced"), status: "unknown" }];
@@ -216,16 +235,20 @@ describe("a payment is made at most once", { concurrency: 4 }, () => {
     );
   });
 
-  story("if it is forced from the start, beside one that is stuck", async ({ faulty, payload }) => {
-    const [wallet, controller] = [faulty(silent), new AbortController()];
-    const stuck = wallet.pay("stuck", "another", { signal: controller.signal });
-    const paid = await wallet.force("k", payload);
-    assert.equal(paid.transaction.ledgerOnly, true);
-    controller.abort();
-    await assert.rejects(stuck, { name: "AbortError" });
-    await ledger.waitSettled((await wallet.force("stuck", "another")).transaction.id);
-    return paid;
-  });
+  story(
+    "if it is forced from the start, beside one that is stuck",
+    async ({ faulty, payload }) => {
+      const [wallet, controller] = [faulty(silent), new AbortController()];
+      const stuck = wallet.pay("stuck", "another", { signal: controller.signal });
+      const paid = await wallet.force("k", payload);
+      assert.equal(paid.transaction.ledgerOnly, true);
+      controller.abort();
+      await assert.rejects(stuck, { name: "AbortError" });
+      await ledger.waitSettled((await wallet.force("stuck", "another")).transaction.id);
+      return paid;
+    },
+    needsStandIn,
+  );
 
   story("if its key is used for something else", async ({ wallet, payload, dir }) => {
     const paid = await wallet.pay("k", payload);
@@ -285,13 +308,14 @@ test("a proof is kept although a later one contradicts it", async () => {
   );
 });
 
-test("a till takes only the payment that it expects", async () => {
+test("a till takes only the payment that it expects", needsStandIn, async () => {
   // The ledger's proof must not come first, as only a pre-confirmation shows its transaction.
   const options = { ledger: { committees: client.committees, waitFate: silent } };
   const wallet = new Wallet(client, sender, await newDirectory(), options);
   const [paid, other] = await Promise.all([wallet.pay("a", "pay 5"), wallet.pay("b", "pay 5")]);
   const expected = { sender: sender.publicKey, payload: "pay 5" };
-  const check = (proof, change) => verifyPayment(committee, proof, { ...expected, ...change });
+  const check = (proof, change) =>
+    verifyPayment(client.committees, proof, { ...expected, ...change });
   assert.equal(check(paid.proof, { sender: null }).transaction.id, paid.transaction.id);
   assert.throws(() => check(paid.proof, { sender: undefined }), TypeError);
   assert.throws(() => check(paid.proof, { sender: new Sender().publicKey }), /another sender/);
@@ -339,7 +363,7 @@ test("outcomes, payments and a feed's events can be written as JSON", async () =
   const outcome = await client.submit(sender.sign(committee, "x"));
   const { id, position, certified } = outcome.preconfirmation;
   const file = Buffer.from(viaJson(outcome).preconfirmation.preconfirmation, "base64");
-  assert.deepEqual(verifyPreconfirmation(committee, file).position, position);
+  assert.deepEqual(verifyPreconfirmation(client.committees, file).position, position);
 
   const member = new Client(committee, { memberUrls: network.members.slice(0, 1) });
   const final = await member
@@ -359,7 +383,8 @@ test("outcomes, payments and a feed's events can be written as JSON", async () =
   const paid = await new Wallet(client, sender, await newDirectory()).pay("k", "x");
   assert.equal(viaJson(paid).proof, Buffer.from(paid.proof).toString("base64"));
   assert.equal(viaJson(paid).transaction.expiryMs, `${paid.transaction.expiryMs}`);
-  for await (const event of client.follow({ fromHeight: certified.header.height })) {
+  const reader = new Client(committee, { ethereumUrl: network.ethereumUrl });
+  for await (const event of reader.follow({ fromHeight: certified.header.height })) {
     if (event.type === "batch")
       assert.equal(viaJson(event).header.height, `${event.header.height}`);
     else return assert.equal(viaJson(event).round.round, `${event.round.round}`);
@@ -375,7 +400,7 @@ test("a forced proof gives only a bound on a payment that members may sequence",
   assert.equal(JSON.parse(JSON.stringify(sale)).position, `${slot} or earlier`);
 });
 
-test("a wallet forces again after inbox_full", async () => {
+test("a wallet forces again after inbox_full", needsStandIn, async () => {
   const [crowded, refusals] = [new Ledger(committee), ["inbox_full", "inbox_full"]];
   crowded.force = async (...call) => {
     if (refusals.length > 0) throw new Refusal(refusals.pop(), "The round has no room.");

@@ -9,7 +9,7 @@ use std::{
 use larkspur_archive::{Chunk, Object};
 use larkspur_client::{Code, Fate, Inclusion, Key};
 use larkspur_harness::{cluster::Options, faults::Action, layout::Setting};
-use larkspur_proof::{Height, MemberId, MemberSet, Preconfirmation, SecretKey};
+use larkspur_proof::{Height, MemberId, MemberSet, Preconfirmation, SecretKey, TransactionDraft};
 
 use crate::{
     followers::start_follower,
@@ -104,7 +104,11 @@ async fn assert_pruned_and_not_denied(stage: &Stage, old: &Preconfirmation) {
     let refusal = larkspur_api::Refusal::from(ledger.prove_absence(request).await.unwrap_err());
     assert_eq!(refusal.code, Code::Pruned);
     let fate = within("the wait ends", client.wait_fate(transaction)).await;
-    assert_eq!(fate.unwrap_err().code(), Some(Code::Pruned));
+    assert!(matches!(&fate, Ok(Fate::Settled(it)) if it.position() == old.position()), "{fate:?}");
+    let draft = client.draft(b"never sent", Duration::ZERO);
+    let unsent = TransactionDraft { expiry_ms: old.id.expiry_ms(), ..draft }.sign(&stage.till.key);
+    let fate = within("the wait ends", client.wait_fate(&unsent)).await;
+    assert!(matches!(fate, Ok(Fate::Dead(_))), "{fate:?}");
     assert_eq!(client.force(transaction).await.unwrap_err().code(), Some(Code::Pruned));
     let found = client.ledger_inclusion(Key::Position(old.position())).await;
     assert!(matches!(&found, Ok(Some(Inclusion::Settled(it))) if it.id == old.id), "{found:?}");

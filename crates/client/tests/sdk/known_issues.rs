@@ -1,7 +1,5 @@
 //! Wrong answers of the SDK and its wallet. `docs/known-issues.md` describes each.
 
-use std::sync::{Arc, Mutex};
-
 use futures::{
     StreamExt,
     stream::{self, BoxStream},
@@ -10,18 +8,16 @@ use larkspur_api::v1::{
     self,
     follow_response::Item,
     follower_server::{Follower, FollowerServer},
-    ledger_server::LedgerServer,
     member_server::MemberServer,
 };
-use larkspur_client::{Client, Excerpt, Fate, Options, Payment, Senders, Start, Update};
-use larkspur_proof::{Entries, Height, Inbox, codec::Codec, fixtures::Fixture};
+use larkspur_client::{Excerpt, Payment, Senders, Start, Update};
+use larkspur_proof::{Height, codec::Codec};
 use tonic::{Request, Response, Status, service::Routes};
 
 use crate::{
-    ledger::Ledger,
     member::Behaviour,
-    stage::{Chain, Stage, eventually, serve},
-    wallet::{Contract, new_directory, offline, payments, stage, wallet},
+    stage::{Stage, eventually, serve},
+    wallet::{new_directory, payments, stage, wallet},
 };
 
 #[tokio::test]
@@ -34,27 +30,6 @@ async fn known_issue_an_old_copy_of_a_wallet_pays_a_key_again() {
     assert!(matches!(paid, Ok(Payment::Paid(_))), "{paid:?}");
     _ = wallet(&stage.fixture, stage.options.clone(), old_copy.path()).pay("order", b"5").await;
     assert!(payments(&stage) < 2, "one key was paid twice");
-}
-
-#[tokio::test]
-#[should_panic(expected = "a settled transaction is called dead")]
-async fn known_issue_on_ethereum_ones_own_follower_can_have_a_settled_transaction_called_dead() {
-    let fixture = Fixture::new(4).on_chain();
-    let (follower, payment) = (Ledger::new(&fixture), fixture.transaction(0, Chain::START_MS + 1));
-    follower.chain.certify(std::slice::from_ref(&payment));
-    follower.chain.certify_after(10_000, &[]);
-    // It keeps the true headers, and denies the entry.
-    let entries = Arc::new(Entries::new(Vec::new(), Vec::new()));
-    follower.chain.batches.send_modify(|batches| batches[0].entries = entries.clone());
-    let contract = Contract(Mutex::new(Some(Inbox { round: follower.round(), entries })));
-    let options = Options {
-        ethereum: Some(Arc::new(contract)),
-        ledger_url: Some(serve(Routes::new(LedgerServer::new(follower))).await),
-        is_own_follower: true,
-        ..offline(&fixture).await
-    };
-    let fate = Client::new(fixture.committee, options).unwrap().fate(&payment).await;
-    assert!(!matches!(fate, Ok(Fate::Dead(_))), "a settled transaction is called dead");
 }
 
 /// Whoever is asked for, it gives this excerpt.

@@ -1,4 +1,4 @@
-//! An Ethereum provider whose nodes differ in how far they have got.
+//! An Ethereum provider whose nodes differ in how far they have got, and a follower that lies.
 
 use std::sync::{Arc, Mutex};
 
@@ -6,12 +6,18 @@ use futures::{
     FutureExt,
     future::{self, BoxFuture},
 };
+use larkspur_api::v1::ledger_server::LedgerServer;
 use larkspur_client::{Client, EthereumNode, Fate, Options, Refusal, Slot};
 use larkspur_proof::{
-    Digest, Inbox, Position, Round, RoundHeader, Transaction, TxId, fixtures::Fixture,
+    Digest, Entries, Inbox, Position, Round, RoundHeader, Transaction, TxId, fixtures::Fixture,
 };
+use tonic::service::Routes;
 
-use crate::wallet::{Contract, offline};
+use crate::{
+    ledger::Ledger,
+    stage::{Chain, serve},
+    wallet::{Contract, offline},
+};
 
 /// Each request for the newest round goes to a node that has none yet.
 #[derive(Debug)]
@@ -49,4 +55,24 @@ async fn a_lagging_node_does_not_bring_back_a_slot_that_the_settled_head_has_pas
     let options = Options { ethereum, ..offline(&fixture).await };
     let fate = Client::new(fixture.committee, options).unwrap().fate(&payment).await;
     assert!(!matches!(fate, Ok(Fate::Settled(_) | Fate::Dead(_))), "{fate:?}");
+}
+
+#[tokio::test]
+async fn ones_own_follower_cannot_have_a_settled_transaction_called_dead() {
+    let fixture = Fixture::new(4).on_chain();
+    let (follower, payment) = (Ledger::new(&fixture), fixture.transaction(0, Chain::START_MS + 1));
+    follower.chain.certify(std::slice::from_ref(&payment));
+    follower.chain.certify_after(10_000, &[]);
+    // It keeps the true headers, and denies the entry.
+    let entries = Arc::new(Entries::new(Vec::new(), Vec::new()));
+    follower.chain.batches.send_modify(|batches| batches[0].entries = entries.clone());
+    let contract = Contract(Mutex::new(Some(Inbox { round: follower.round(), entries })));
+    let options = Options {
+        ethereum: Some(Arc::new(contract)),
+        ledger_url: Some(serve(Routes::new(LedgerServer::new(follower))).await),
+        is_own_follower: true,
+        ..offline(&fixture).await
+    };
+    let fate = Client::new(fixture.committee, options).unwrap().fate(&payment).await;
+    assert!(!matches!(fate, Ok(Fate::Dead(_))), "a settled transaction is called dead");
 }

@@ -37,6 +37,7 @@ from ._members import Members, Options
 from ._newest import Newest
 from ._ordered import OrderedStream
 from ._rpc import Response, Server, as_refusal
+from ._search import LogSearch
 from ._submit import Outcome, Submission
 from ._transaction import SenderKey, Transaction, default_lifetime_ms
 from ._verifier import Paid, Verifier, claimed_round
@@ -76,6 +77,13 @@ class Client:
         if options.follower_urls:
             self._sources = Members(self.verifier, options, self._catch_up, options.follower_urls)
         self._newest = Newest(self._sources)
+        self._search = LogSearch(
+            self.committees,
+            lambda: self._ledger,
+            self._settled_header,
+            self._header_paths,
+            self._verified_round,
+        )
         self._has_room = asyncio.Event()
         self._turn_to_wait = asyncio.Lock()
         self._in_flight: dict[Submission | BulkSubmission, int] = {}
@@ -634,6 +642,26 @@ class Client:
             transaction.verify_signed(self.committee)
         except Invalid as error:
             raise Refusal(error.code, "the transaction is not valid on this network") from error
+        try:
+            served = await self._served_fate(transaction)
+            if not (isinstance(served, Dead) and self._node and not transaction.ledger_only):
+                return served
+            # So far that is the follower's word.
+            final: FinalRound | None = served.proof.round
+        except Refusal as refusal:
+            if refusal.code != "pruned" or (self._node and not self.options.is_own_follower):
+                raise
+            final = await self.final_round()
+        if not final or min(final.closed_ms, final.settled_log_time_ms) < transaction.expiry_ms:
+            return NotYetKnown()
+        if (position := await self._search.find(transaction, final)) is None:
+            return _fate_if_absent(transaction, final)
+        proof = await self.inclusion(position)
+        if isinstance(proof, SettlementProof | ForcedProof) and proof.id == transaction.id:
+            return Settled(proof)
+        return NotYetKnown()
+
+    async def _served_fate(self, transaction: Transaction) -> Fate:
         final = None
         if self._node and transaction.ledger_only:
             # Only a forced slot can give it a position, so the contract knows all (U6).

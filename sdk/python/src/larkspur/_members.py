@@ -66,11 +66,10 @@ class Options:
 
     Pre-confirmations and feeds need none. All that rests on a round raises `needs_chain` without.
     """
-    # Gains the answer `Dead` for any transaction; there is no gain to measure. Off because a
-    # follower that lies can make its user pay twice. Turn it on only for a follower that you run
-    # (journal 880).
+    # Gains the answer `Dead` for any transaction. Off because that reads gigabytes on a busy
+    # network. Turn it on for a follower that you run (journals 880 and 1413).
     is_own_follower: bool = False
-    """On Ethereum: `ledger_url` is believed when it says that a transaction has not settled."""
+    """On Ethereum: minutes of the log are read from `ledger_url`, to show a transaction dead."""
     root_certificates: bytes | None = None
     """Whom to trust for https, in PEM. By default, gRPC's public roots."""
 

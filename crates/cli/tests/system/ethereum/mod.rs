@@ -20,7 +20,7 @@ use crate::stage::committee_of;
 
 const ANVIL: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../contracts/node_modules/.bin/anvil");
 
-fn on_ethereum(round_seconds: u64) -> Options {
+pub fn on_ethereum(round_seconds: u64) -> Options {
     Options {
         anvil: Some(ANVIL.into()),
         round: Duration::from_secs(round_seconds),

@@ -1,0 +1,186 @@
+//! Finds a transaction's fate in the settled log itself, where no server's word will do (U7).
+
+use std::{collections::HashMap, sync::Arc};
+
+use larkspur_api::{
+    Code, Refusal,
+    v1::{self, follow_request, follow_response::Item},
+};
+use larkspur_proof::{
+    AbsenceProof, Batch, CertifiedHeader, FinalRound, Header, Height, Position, PublicKey, Round,
+    RoundHeader, Transaction, TxId, codec::Codec,
+};
+use tokio::{sync::Mutex, time::timeout};
+use tonic::Streaming;
+
+use crate::{
+    Client, Error, Fate, Key, certificates::off_thread, error::answer, ledger::LEDGER_TIMEOUT,
+};
+
+/// One search serves all of a sender's transactions that expire in the same such interval.
+const INTERVAL_MS: u64 = 60_000;
+/// Beyond it, the oldest search is forgotten.
+const MAX_SEARCHES: usize = 16;
+
+/// A sender, and the number of an interval.
+type Subject = (PublicKey, u64);
+
+/// They outlast their calls, so that one which takes longer than a call's deadline still ends.
+#[derive(Default)]
+pub(crate) struct Searches(std::sync::Mutex<Vec<(Subject, Arc<Mutex<Search>>)>>);
+
+#[derive(Default)]
+struct Search {
+    /// The last batch that was read. Each names the one before, so its proof covers them all.
+    last: Option<Header>,
+    is_proved: bool,
+    /// The last round whose forced transactions were read.
+    round: Option<RoundHeader>,
+    found: HashMap<TxId, Position>,
+}
+
+fn subject(transaction: &Transaction) -> Subject {
+    (transaction.sender(), transaction.id().expiry_ms() / INTERVAL_MS)
+}
+
+impl Searches {
+    fn of(&self, subject: Subject) -> Arc<Mutex<Search>> {
+        let mut all = self.0.lock().expect("nothing panics under this lock");
+        if let Some((_, search)) = all.iter().find(|(it, _)| *it == subject) {
+            return search.clone();
+        }
+        all.truncate(MAX_SEARCHES - 1);
+        all.insert(0, (subject, Arc::default()));
+        all[0].1.clone()
+    }
+}
+
+impl Client {
+    /// Reads every batch and round that could hold `transaction`. `round` has been verified.
+    pub(crate) async fn fate_in_log(
+        &self,
+        transaction: &Transaction,
+        round: FinalRound,
+    ) -> Result<Fate, Error> {
+        let (id, header) = (transaction.id(), &round.header);
+        if header.closed_ms.min(header.settled_log_time_ms) < id.expiry_ms() {
+            return Ok(Fate::Unknown);
+        }
+        let mut search = self.network.searches.of(subject(transaction)).lock_owned().await;
+        if let Err(error) = self.extend(&mut search, transaction, header).await {
+            if error.code().is_none() {
+                *search = Search::default();
+            }
+            return Err(error);
+        }
+        let Some(&position) = search.found.get(id) else {
+            let (signature, transaction) = (FinalRound::NO_SIGNATURE, transaction.clone());
+            return Ok(Fate::Dead(AbsenceProof { round, signature, transaction }.into()));
+        };
+        drop(search);
+        let proved = self.ledger_inclusion(Key::Position(position)).await?;
+        let proved = proved.filter(|it| it.id() == id && it.is_final());
+        Ok(proved.map_or(Fate::Unknown, |it| Fate::Settled(it.into())))
+    }
+
+    async fn extend(
+        &self,
+        search: &mut Search,
+        sought: &Transaction,
+        round: &RoundHeader,
+    ) -> Result<(), Error> {
+        let (expiry_ms, subject) = (sought.id().expiry_ms(), subject(sought));
+        let mut last = match search.last.clone() {
+            Some(last) => last,
+            None => self.last_too_early(subject.1 * INTERVAL_MS, round).await?,
+        };
+        let mut feed = None;
+        while search.last.is_none() || last.log_time_ms < expiry_ms {
+            let feed = match &mut feed {
+                Some(feed) => feed,
+                none => none.insert(self.unverified_feed(last.height.next(), false).await?),
+            };
+            let batch: Batch = next(feed).await?;
+            let header = batch.header();
+            if header.height != last.height.next()
+                || (last.height > Height(0) && header.parent != last.digest())
+            {
+                return Err(Error::UNRELATED_PROOF);
+            }
+            let own = batch.positions().filter(|(_, it)| self::subject(it) == subject);
+            search.found.extend(own.map(|(position, it)| (*it.id(), position)));
+            last = header.clone();
+            (search.last, search.is_proved) = (Some(last.clone()), false);
+        }
+        drop(feed);
+        if !search.is_proved {
+            let answer = self.header_paths(vec![last.height.0]).await?;
+            let (FinalRound { header: by, .. }, paths) = answer.ok_or(Error::UNRELATED_PROOF)?;
+            if !last.is_in_history(&paths[0], by.settled_height.0, &by.settled_root) {
+                return Err(Error::UNRELATED_PROOF);
+            }
+            search.is_proved = true;
+        }
+        // The log may absorb a round long after the expiry of what that forced.
+        while search.round.as_ref().is_none_or(|it| it.closed_ms < expiry_ms) {
+            let next = search.round.as_ref().map_or(Round(1), |it| it.round.next());
+            let round = next.max(last.round());
+            let (inbox, _) = self.read_round(round, None).await?;
+            for (offset, it) in inbox.entries.live().filter(|(_, it)| self::subject(it) == subject)
+            {
+                search.found.entry(*it.id()).or_insert(Position { round, offset });
+            }
+            search.round = Some(inbox.round.header);
+        }
+        Ok(())
+    }
+
+    /// The last header, unverified, whose batch is too early for anything that expires from `expiry_ms` on.
+    async fn last_too_early(&self, expiry_ms: u64, round: &RoundHeader) -> Result<Header, Error> {
+        // The greatest lifetime never falls, so that of the settled head holds for all before it.
+        let head = &self.settled_header(round.settled_height).await?.header;
+        if head.digest() != round.settled_digest {
+            return Err(Error::UNRELATED_PROOF);
+        }
+        let lifetime_ms = self.network.certificates.nearest(head).parameters().max_lifetime_ms;
+        let from_ms = expiry_ms.saturating_sub(lifetime_ms.into());
+        let (mut early, mut late) = (0, head.height.0);
+        let mut found = Ok(Header::genesis(self.committee()));
+        while late - early > 1 {
+            let middle = early.midpoint(late);
+            let read = async { next(&mut self.unverified_feed(Height(middle), true).await?).await };
+            match read.await.map(|it: CertifiedHeader| it.header) {
+                Ok(header) if header.log_time_ms >= from_ms => late = middle,
+                Err(error) if error.code() != Some(Code::Pruned) => return Err(error),
+                read => (early, found) = (middle, read),
+            }
+        }
+        found
+    }
+
+    async fn unverified_feed(
+        &self,
+        from: Height,
+        headers_only: bool,
+    ) -> Result<Streaming<v1::FollowResponse>, Error> {
+        let from = Some(follow_request::From::Height(from.0));
+        let request = v1::FollowRequest::of(from, headers_only);
+        answer(LEDGER_TIMEOUT, self.network.ledger().follow(request)).await
+    }
+}
+
+async fn next<T: Codec + Send + 'static>(
+    feed: &mut Streaming<v1::FollowResponse>,
+) -> Result<T, Error> {
+    let read = async {
+        loop {
+            let message = feed.message().await.map_err(Refusal::from)?;
+            if let Some(Item::Batch(bytes) | Item::CertifiedHeader(bytes)) =
+                message.ok_or_else(Error::stream_ended)?.item
+            {
+                return Ok(off_thread(|| T::from_bytes(bytes)).await?);
+            }
+        }
+    };
+    timeout(LEDGER_TIMEOUT, read).await.map_err(|_| Error::timed_out())?
+}

@@ -1,0 +1,151 @@
+"""Finds a transaction in the settled log itself, where no server's word will do (U7)."""
+
+import asyncio
+from collections.abc import AsyncGenerator, Awaitable, Callable
+from contextlib import aclosing
+from dataclasses import dataclass, field
+from functools import lru_cache
+from typing import Any
+
+from ._chain import Batch, CertifiedHeader, Header
+from ._encoding import Path, Position, decode
+from ._epochs import Committees
+from ._errors import Invalid, Refusal, require
+from ._ledger import FinalRound, Inbox
+from ._rpc import Server, as_refusal
+from ._transaction import Transaction
+from .v1 import common_pb2, ledger_pb2
+
+# One search serves all of a sender's transactions that expire in the same such interval.
+_INTERVAL_MS = 60_000
+# Beyond it, the search that has lain unused the longest is forgotten.
+_MAX_SEARCHES = 16
+# For each message of a feed.
+_TIMEOUT_S = 30.0
+
+
+@dataclass
+class _Search:
+    turn: asyncio.Lock = field(default_factory=asyncio.Lock)
+    last: Header | None = None
+    """The last batch that was read. Each names the one before, so its proof covers them all."""
+    is_proved: bool = False
+    round: FinalRound | None = None
+    """The last round whose forced transactions were read."""
+    found: dict[bytes, Position] = field(default_factory=dict)
+
+
+@dataclass
+class LogSearch:
+    """Searches outlast their calls, so that one which takes longer than a deadline still ends."""
+
+    committees: Committees
+    ledger: Callable[[], Server]
+    settled_header: Callable[[int], Awaitable[CertifiedHeader]]
+    header_paths: Callable[[list[int]], Awaitable[tuple[FinalRound, list[Path]] | None]]
+    verified_round: Callable[[bytes], Awaitable[FinalRound]]
+
+    def __post_init__(self) -> None:
+        self._search_for = lru_cache(_MAX_SEARCHES)(lambda _: _Search())
+
+    async def find(self, sought: Transaction, final: FinalRound) -> Position | None:
+        """Reads all that could hold it. `final` is verified, and has settled past its expiry."""
+        search = self._search_for(_subject(sought))
+        async with search.turn:
+            with as_refusal():
+                try:
+                    last = await self._read_batches(search, sought, final)
+                    await self._prove(search, last)
+                except Invalid:
+                    search.last, search.round, search.found = None, None, {}
+                    raise
+                await self._read_rounds(search, sought, last.first.round)
+            return search.found.get(sought.id)
+
+    async def _read_batches(
+        self, search: _Search, sought: Transaction, final: FinalRound
+    ) -> Header:
+        if search.last and search.last.log_time_ms >= sought.expiry_ms:
+            return search.last
+        subject = _subject(sought)
+        last = search.last or await self._last_too_early(subject[1] * _INTERVAL_MS, final)
+        async with aclosing(self._follow(last.height + 1 if last else 1, "batch")) as feed:
+            while True:
+                batch = decode(await anext(feed), Batch.read)
+                follows = batch.header.parent == last.digest if last else batch.header.height == 1
+                require(follows, "mismatch", "the batch does not follow the one before")
+                search.found |= {it.id: at for at, it in batch.entries if _subject(it) == subject}
+                search.last = last = batch.header
+                search.is_proved = False
+                if last.log_time_ms >= sought.expiry_ms:
+                    return last
+
+    async def _prove(self, search: _Search, last: Header) -> None:
+        if not search.is_proved:
+            if not (answer := await self.header_paths([last.height])):
+                raise Invalid("mismatch", "it has served a batch that it has not settled")
+            final, [path] = answer
+            last.check_among(path, final.settled_height, final.settled_root)
+            search.is_proved = True
+
+    async def _read_rounds(self, search: _Search, sought: Transaction, absorbed: int) -> None:
+        """The log may absorb a round long after the expiry of what that forced."""
+        while not search.round or search.round.closed_ms < sought.expiry_ms:
+            number = max(search.round.round + 1 if search.round else 1, absorbed)
+            request = ledger_pb2.RoundsRequest(from_round=number)
+            rounds = self._stream("Rounds", request, ledger_pb2.RoundsResponse, "inbox")
+            async with aclosing(rounds):
+                inbox = decode(await anext(rounds), Inbox.read)
+            final = await self.verified_round(inbox.round.encoded)
+            require(final.round == number, "mismatch", "it is another round")
+            for offset, forced in enumerate(inbox.transactions):
+                if _subject(forced) == _subject(sought):
+                    search.found.setdefault(forced.id, Position(number, offset))
+            search.round = final
+
+    async def _last_too_early(self, expiry_ms: int, final: FinalRound) -> Header | None:
+        """The last header, unverified, that is too early for all that expires from then on."""
+        # The greatest lifetime never falls, so that of the settled head holds for all before it.
+        head = (await self.settled_header(final.settled_height)).header
+        require(head.digest == final.settled_digest, "mismatch", "it is not the settled head")
+        from_ms = expiry_ms - self.committees.nearest(head.epoch).parameters.max_lifetime_ms
+        early, late = 0, head.height
+        while late - early > 1:
+            middle = (early + late) // 2
+            try:
+                is_early = (await self._header(middle)).log_time_ms < from_ms
+            except Refusal as refusal:
+                if not (is_early := refusal.code == "pruned"):
+                    raise
+            early, late = (middle, late) if is_early else (early, middle)
+        found = await self._header(early) if early else None
+        require(not found or found.log_time_ms < from_ms, "mismatch", "its header has changed")
+        return found
+
+    async def _header(self, height: int) -> Header:
+        async with aclosing(self._follow(height, "certified_header")) as feed:
+            return decode(await anext(feed), CertifiedHeader.read).header
+
+    def _follow(self, height: int, item: str) -> AsyncGenerator[bytes, None]:
+        request = common_pb2.FollowRequest(height=height, headers_only=item != "batch")
+        return self._stream("Follow", request, common_pb2.FollowResponse, item)
+
+    async def _stream(
+        self, method: str, request: Any, response: Any, item: str
+    ) -> AsyncGenerator[bytes, None]:
+        """The field `item` of each message that has one. It raises where the stream ends."""
+        ledger = self.ledger()
+        open_call: Any = ledger.channel.unary_stream(ledger.path(method))
+        call = open_call(request.SerializeToString())
+        try:
+            with as_refusal():
+                while isinstance(message := await asyncio.wait_for(call.read(), _TIMEOUT_S), bytes):
+                    if data := getattr(response.FromString(message), item):
+                        yield data
+            raise Refusal("unreachable", "the feed ended")
+        finally:
+            call.cancel()
+
+
+def _subject(transaction: Transaction) -> tuple[bytes, int]:
+    return transaction.sender, transaction.expiry_ms // _INTERVAL_MS

@@ -1,0 +1,177 @@
+// Finds a transaction in the settled log itself, where no server's word will do (U7).
+
+import { binary, open, parseJson, readJson, readLargeJson, readLines } from "./http.js";
+import { decode, type Hex, Reader } from "./proof/codec.js";
+import { ensure, ProofError } from "./proof/error.js";
+import { checkInHistory, type Header, readCertifiedHeader } from "./proof/header.js";
+import { Position } from "./proof/position.js";
+import {
+  claimedRound,
+  type FinalRound,
+  verifyFinalRound,
+  verifyInbox,
+} from "./proof/settlement.js";
+import type { Transaction } from "./proof/transaction.js";
+import { Refusal, refusalIn } from "./refusal.js";
+import { Scope } from "./time.js";
+import type { Verifier } from "./verifier.js";
+
+/** One search serves all of a sender's transactions that expire in the same such interval. */
+const INTERVAL_MS = 60_000n;
+/** Beyond it, the oldest search is forgotten. */
+const MAX_SEARCHES = 16;
+
+/** Whoever serves the ledger's API, for the length of one request. */
+export interface Source {
+  readonly url: string;
+  readonly signal: AbortSignal;
+  readonly verifier: Verifier;
+  /** On Ethereum, what the contract has. */
+  roundDigest(round: bigint): Promise<Hex | undefined>;
+}
+
+const subjectOf = ({ sender, expiryMs }: Transaction) => `${sender} ${expiryMs / INTERVAL_MS}`;
+
+/** They outlast their calls, so that one which takes longer than a call's timeout still ends. */
+export class Searches {
+  readonly #bySubject = new Map<string, Promise<Search>>();
+
+  /** Reads all that could hold `sought`. `round` is verified, and has settled past its expiry. */
+  find(sought: Transaction, round: FinalRound, source: Source): Promise<Position | undefined> {
+    const turn = this.#bySubject.get(subjectOf(sought)) ?? Promise.resolve(new Search());
+    const found = turn.then((search) => search.find(sought, round, source));
+    const afterFailure = (error: unknown) => (error instanceof ProofError ? new Search() : turn);
+    this.#bySubject.set(
+      subjectOf(sought),
+      found.then(() => turn, afterFailure),
+    );
+    const [oldest] = this.#bySubject.keys();
+    if (this.#bySubject.size > MAX_SEARCHES) this.#bySubject.delete(oldest!);
+    return found;
+  }
+}
+
+class Search {
+  /** The last batch that was read. Each names the one before, so its proof covers them all. */
+  #last: Header | undefined;
+  #proved: Header | undefined;
+  /** The last round whose forced transactions were read. */
+  #round: FinalRound | undefined;
+  readonly #found = new Map<Hex, Position>();
+
+  async find(
+    sought: Transaction,
+    round: FinalRound,
+    source: Source,
+  ): Promise<Position | undefined> {
+    const last = await this.#readBatches(sought, round, source);
+    if (this.#proved !== last) await prove(last, source);
+    this.#proved = last;
+    await this.#readRounds(sought, last.first.round, source);
+    return this.#found.get(sought.id);
+  }
+
+  async #readBatches(sought: Transaction, round: FinalRound, source: Source): Promise<Header> {
+    const [{ expiryMs }, subject] = [sought, subjectOf(sought)];
+    if (this.#last && this.#last.logTimeMs >= expiryMs) return this.#last;
+    let last =
+      this.#last ?? (await lastTooEarly(expiryMs - (expiryMs % INTERVAL_MS), round, source));
+    for await (const bytes of follow((last?.height ?? 0n) + 1n, "batch", source)) {
+      const { certified, entries } = await source.verifier.batchData(bytes);
+      const { parent, height } = certified.header;
+      const follows = last ? parent === last.digest : height === 1n;
+      ensure(follows, "mismatch", "the batch does not follow the one before");
+      for (const { position, transaction } of entries) {
+        if (subjectOf(transaction) === subject) this.#found.set(transaction.id, position);
+      }
+      this.#last = last = certified.header;
+      if (last.logTimeMs >= expiryMs) break;
+    }
+    return last!;
+  }
+
+  /** The log may absorb a round long after the expiry of what that forced. */
+  async #readRounds(sought: Transaction, absorbed: bigint, source: Source): Promise<void> {
+    while (!this.#round || this.#round.closedMs < sought.expiryMs) {
+      const next = (this.#round?.round ?? 0n) + 1n;
+      const number = next > absorbed ? next : absorbed;
+      const body = await readLargeJson(
+        await open(source.url, `/v1/rounds/${number}`, source.signal),
+      );
+      const [inbox, digest] = [binary(body, "inbox"), await source.roundDigest(number)];
+      const { round, transactions } = verifyInbox(source.verifier.committees, inbox, digest);
+      ensure(round.round === number, "mismatch", "it is another round");
+      for (const [offset, forced] of transactions.entries()) {
+        if (subjectOf(forced) !== subjectOf(sought) || this.#found.has(forced.id)) continue;
+        this.#found.set(forced.id, new Position(number, offset));
+      }
+      this.#round = round;
+    }
+  }
+}
+
+async function prove(header: Header, source: Source): Promise<void> {
+  const path = `/v1/settlements?heights=${header.height}`;
+  const body = await readJson(await open(source.url, path, source.signal));
+  const encoded = binary(body, "final_round");
+  const digest = await source.roundDigest(claimedRound(encoded, false));
+  const round = verifyFinalRound(source.verifier.committees, encoded, digest);
+  const first = binary({ path: (body.header_paths as unknown[] | undefined)?.[0] }, "path");
+  checkInHistory(header, new Reader(first).path(), round.settledHeight, round.settledRoot);
+}
+
+/** The last header, unverified, that is too early for all that expires from `expiryMs` on. */
+async function lastTooEarly(
+  expiryMs: bigint,
+  round: FinalRound,
+  source: Source,
+): Promise<Header | undefined> {
+  // The greatest lifetime never falls, so that of the settled head holds for all before it.
+  const { verifier } = source;
+  const { header: head } = await verifier.certifiedHeader(
+    await headerAt(round.settledHeight, source),
+  );
+  ensure(head.digest === round.settledDigest, "mismatch", "it is not the settled head");
+  const fromMs =
+    expiryMs - BigInt(verifier.committees.nearest(head.epoch).parameters.maxLifetimeMs);
+  let found: Header | Refusal | undefined;
+  for (let [early, late] = [0n, head.height]; late - early > 1n;) {
+    const middle = (early + late) / 2n;
+    const read = await headerAt(middle, source).then(
+      (bytes) => decode(bytes, readCertifiedHeader).header,
+      (error) =>
+        error instanceof Refusal && error.code === "pruned" ? error : Promise.reject(error),
+    );
+    if (read instanceof Refusal || read.logTimeMs < fromMs) [early, found] = [middle, read];
+    else late = middle;
+  }
+  if (found instanceof Refusal) throw found;
+  return found;
+}
+
+async function headerAt(height: bigint, source: Source): Promise<Uint8Array> {
+  const feed = follow(height, "certified_header", source);
+  return (await feed.next().finally(() => feed.return())).value!;
+}
+
+/** It throws where the feed ends. */
+async function* follow(
+  height: bigint,
+  item: string,
+  { url, signal }: Source,
+): AsyncGenerator<Uint8Array, void> {
+  const [scope, path] = [
+    new Scope(signal),
+    `/v1/feed?headers_only=${item !== "batch"}&height=${height}`,
+  ];
+  try {
+    for await (const line of readLines(await open(url, path, scope.signal))) {
+      const body = parseJson(line);
+      if (body.type === "error") throw refusalIn(body);
+      if (body.type === "batch") yield binary(body, item);
+    }
+    throw new Refusal("unreachable", "The feed ended.");
+  } finally {
+    scope.close();
+  }
+}
