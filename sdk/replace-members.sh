@@ -37,6 +37,8 @@ for n in 0 1 2 3; do
   "$binary" setup member --dir "new-$n" --name "new-$n" --peer-address "${at[n]}" --url "http://${at[n + 4]}"
   "$binary" setup join --dir "new-$n" --committee committee.json --fingerprint "$fingerprint" --standby \
     --peer-listen "${at[n]}" --api-listen "${at[n + 4]}" --admin-listen "${at[n + 8]}"
+  # As in `larkspur dev`, clients need no token.
+  sed -i '/^anonymous_kib_per_second/d' "new-$n/member.toml"
   "$binary" member --config "new-$n/member.toml" 2>"new-$n/log" &
   echo $! >"new-$n/pid"
   changes+=(--replace "member-$n=new-$n/entry.json")

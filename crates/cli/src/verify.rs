@@ -165,7 +165,13 @@ impl Verifier<'_> {
                 Err(user::dead(&proof))
             }
             Kind::Payment => {
-                let inclusion = user::decode_proof(path, bytes)?;
+                let is_other_kind =
+                    matches!(bytes.first_chunk(), Some(b"LKAP" | b"LKEV" | b"LKCP"));
+                let inclusion =
+                    user::decode_proof(path, bytes).map_err(|it| match is_other_kind {
+                        true => it.advise("it shows no payment. If you expected that, pass --kind"),
+                        false => it,
+                    })?;
                 self.check(path, &inclusion).await?;
                 let mut summary = Summary::of(&inclusion);
                 summary.file = (!is_alone).then(|| path.to_owned());

@@ -646,11 +646,16 @@ fn no_field_of_the_apis_json_passes_unless_its_proof_gives_it() {
         (json!({ "closing_proofs": closing }), 0),
         (json!({ "proof": base64(&absence), "id": unsent.id() }), 7),
     ] {
-        assert_eq!(verdict("verify", &answer), code, "{answer}");
+        let verify = match code {
+            7 => "verify --kind absence",
+            _ if answer["closing_proofs"].is_string() => "verify --kind closing-proofs",
+            _ => "verify",
+        };
+        assert_eq!(verdict(verify, &answer), code, "{answer}");
         for (field, lie) in lies.as_object().unwrap() {
             let mut changed = answer.clone();
             changed[field] = lie.clone();
-            assert_eq!(verdict("verify", &changed), 3, "{field} in {changed}");
+            assert_eq!(verdict(verify, &changed), 3, "{field} in {changed}");
             if answer == confirmation {
                 let others = ["verify a.lkpc", "receipt --proof a.lksp"];
                 assert_eq!(others.map(|it| verdict(it, &changed)), [3, 3], "{field}");

@@ -88,6 +88,7 @@ class Story:
         async with Client(replace(first, members=members, ledger_url=nobody)) as restarted:
             assert await Wallet(restarted, KEY, self.dir).cancel("k") == again
         if kind is Paid:
+            assert (self.dir / "epoch.1.json").read_bytes() == first.file
             await self.client.wait_settled(payment.transaction.id)
             assert again.transaction == payment.transaction
         assert await self.in_log() == ([payment.transaction] if kind is Paid else [])

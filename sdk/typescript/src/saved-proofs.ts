@@ -3,7 +3,8 @@
 import { equalBytes } from "@noble/curves/utils.js";
 import { utf8ToBytes } from "@noble/hashes/utils.js";
 
-import { type Committees, decodeClosingProofs } from "./proof/epochs.js";
+import { Committee } from "./proof/committee.js";
+import { Committees, decodeClosingProofs } from "./proof/epochs.js";
 import { ensure, ProofError } from "./proof/error.js";
 import { type Paid, roundIn, verifyPayment } from "./proof/payment.js";
 import type { Transaction } from "./proof/transaction.js";
@@ -15,6 +16,9 @@ export const UNDECIDED = ["needs_chain", "wrong_epoch"];
 export class SavedProofs {
   /** The store has the closing proof of each epoch from the pinned one up to this. */
   #unsavedEpoch: bigint;
+  #hasSavedPinned = false;
+  /** The same with the committee file that was pinned before, for the proofs of that time. */
+  #earlier: SavedProofs | undefined;
 
   constructor(
     readonly store: WalletStore,
@@ -30,9 +34,7 @@ export class SavedProofs {
     attempt: string,
     saved: Transaction,
   ): AsyncGenerator<[Uint8Array, Paid | ProofError], void> {
-    for (const name of numbered(attempt, "proof")) {
-      const proof = await this.store.read(name);
-      if (!proof) return;
+    for await (const proof of this.#copies(attempt, "proof")) {
       yield [proof, await this.#verify(proof, saved)];
     }
   }
@@ -42,6 +44,7 @@ export class SavedProofs {
    * Another caller's may have been saved first.
    */
   async save(attempt: string, ours: Paid): Promise<Paid> {
+    await this.#savePinned();
     await this.#exchangeClosings();
     const digest = this.#unsignedRound(ours.proof);
     if (digest) await this.store.create(`round.${digest}`, utf8ToBytes("final\n"));
@@ -54,10 +57,8 @@ export class SavedProofs {
     return ours;
   }
 
-  async #verify(
-    proof: Uint8Array,
-    { id, payload, bytes }: Transaction,
-  ): Promise<Paid | ProofError> {
+  async #verify(proof: Uint8Array, saved: Transaction): Promise<Paid | ProofError> {
+    const { id, payload, bytes } = saved;
     await this.#exchangeClosings();
     try {
       const digest = this.#unsignedRound(proof);
@@ -71,8 +72,42 @@ export class SavedProofs {
       ensure(paid.transaction.id === id, "mismatch", "it is of another transaction");
       return paid;
     } catch (error) {
-      if (error instanceof ProofError) return error;
-      throw error;
+      if (!(error instanceof ProofError)) throw error;
+      const earlier = error.code === "wrong_epoch" && (this.#earlier ??= await this.#openEarlier());
+      return earlier ? earlier.#verify(proof, saved) : error;
+    }
+  }
+
+  async #savePinned(): Promise<void> {
+    const { epoch, text } = this.committees.pinned;
+    for (const name of numbered(`epoch.${epoch}`, "json")) {
+      if (this.#hasSavedPinned) return;
+      const ours = utf8ToBytes(text);
+      if (equalBytes(await this.store.create(name, ours), ours)) this.#hasSavedPinned = true;
+    }
+  }
+
+  async #openEarlier(): Promise<SavedProofs | undefined> {
+    const { pinned } = this.committees;
+    for (let epoch = pinned.epoch - 1n; epoch >= 0n; epoch--) {
+      for await (const file of this.#copies(`epoch.${epoch}`, "json")) {
+        try {
+          const known = new Committees(Committee.parse(file));
+          if (known.pinned.network !== pinned.network || known.pinned.epoch !== epoch) continue;
+          return new SavedProofs(this.store, known, known);
+        } catch (error) {
+          if (!(error instanceof ProofError)) throw error;
+        }
+      }
+    }
+    return undefined;
+  }
+
+  async *#copies(stem: string, extension: string): AsyncGenerator<Uint8Array, void> {
+    for (const name of numbered(stem, extension)) {
+      const copy = await this.store.read(name);
+      if (!copy) return;
+      yield copy;
     }
   }
 

@@ -84,6 +84,7 @@ function story(name, tell, options = {}) {
       (await new Ledger(committee).verifyPayment(payment.proof, expected)).position,
       payment.position,
     );
+    assert.equal(fs.readFileSync(join(dir, "epoch.1.json"), "utf8"), network.committeeText);
     const nobody = "http://127.0.0.1:0";
     const restarted = new Client(committee, { memberUrls: [nobody], ledgerUrl: nobody });
     expect("paid", await new Wallet(restarted, sender, dir).cancel("k"));

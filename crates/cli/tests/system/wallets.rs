@@ -136,9 +136,9 @@ async fn the_guides_first_program_pays_once_however_often_it_runs() {
     assert!(program.lines().count() < 30);
     let customer = Customer::new().await;
     if customer.stage.cluster.anvil().is_some() {
-// It waits for settlement with no node.
-return;
-}
+        // It waits for settlement with no node.
+        return;
+    }
     env::set_current_dir(&customer.dir).unwrap();
     fs::create_dir("larkspur-dev").unwrap();
     Wallet::create("wallet").unwrap();

@@ -15,7 +15,10 @@ use std::{
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use larkspur_api::{Refusal, Retry};
 use larkspur_proof::{Error as Flaw, SecretKey, Transaction, TransactionDraft, Via, codec::Codec};
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::{
+    sync::OnceCell,
+    time::{Instant, sleep, timeout_at},
+};
 
 use self::directory::{Directory, MARK, no_wallet};
 use crate::{
@@ -77,6 +80,9 @@ pub struct Wallet {
     files: Directory,
     /// The directory has the closing proof of each epoch from the pinned one to the one before this.
     unsaved_epoch: AtomicU64,
+    has_saved_pinned: OnceCell<()>,
+    /// The same wallet with the committee file that was pinned before, for the proofs of that time.
+    earlier: OnceCell<Option<Box<Wallet>>>,
 }
 
 /// What a call asks for. `cancel` has none.
@@ -108,7 +114,8 @@ impl Wallet {
         let lifetime = Client::LIFETIME.min(Duration::from_millis(limit_ms.into()) / 2);
         let files = Directory::open(directory.as_ref())?;
         let unsaved_epoch = client.committee().epoch().into();
-        Ok(Self { lifetime, client, sender, files, unsaved_epoch })
+        let (has_saved_pinned, earlier) = Default::default();
+        Ok(Self { lifetime, client, sender, files, unsaved_epoch, has_saved_pinned, earlier })
     }
 
     /// Makes the payment that `key` names, unless it has been made. The key is yours, such as an

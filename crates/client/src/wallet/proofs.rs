@@ -2,11 +2,11 @@
 
 use std::{io, sync::atomic::Ordering::Relaxed};
 
-use larkspur_proof::{ClosingProof, Digest, Error as Flaw, Transaction, codec::Codec};
+use larkspur_proof::{ClosingProof, Committee, Digest, Error as Flaw, Transaction, codec::Codec};
 use tokio::time::{Instant, timeout_at};
 
 use super::Wallet;
-use crate::{ExpectedPayment, Paid, paid};
+use crate::{Client, ExpectedPayment, Options, Paid, paid};
 
 impl Wallet {
     /// Learns the closing proofs in the directory, and saves those that only the client has.
@@ -35,11 +35,15 @@ impl Wallet {
     }
 
     pub(super) async fn proofs(&self, attempt: &str) -> io::Result<Vec<Vec<u8>>> {
-        let mut proofs = Vec::new();
-        while let Some(proof) = self.files.read(&numbered(attempt, proofs.len(), "proof")).await? {
-            proofs.push(proof);
+        self.copies(attempt, "proof").await
+    }
+
+    async fn copies(&self, stem: &str, extension: &str) -> io::Result<Vec<Vec<u8>>> {
+        let mut copies = Vec::new();
+        while let Some(copy) = self.files.read(&numbered(stem, copies.len(), extension)).await? {
+            copies.push(copy);
         }
-        Ok(proofs)
+        Ok(copies)
     }
 
     /// The attempt's first proof that verifies. If the directory lacks what that takes, as one of
@@ -87,6 +91,7 @@ impl Wallet {
     /// Saves what it takes to check a verified proof, and then the proof, after any that do not
     /// verify. Another caller's may have been saved first.
     pub(super) async fn save(&self, attempt: &str, ours: Paid) -> io::Result<Paid> {
+        self.has_saved_pinned.get_or_try_init(|| self.save_pinned()).await?;
         self.exchange_closings().await?;
         if let Some(digest) = self.unsigned_round(&ours.proof) {
             self.files.create(&round_name(&digest), b"final\n").await?;
@@ -103,8 +108,55 @@ impl Wallet {
         Ok(ours)
     }
 
+    async fn save_pinned(&self) -> io::Result<()> {
+        let pinned = self.client.committee();
+        let (stem, ours) =
+            (format!("epoch.{}", pinned.epoch()), serde_json::to_vec(pinned.file())?);
+        let mut copy = 0;
+        while self.files.create(&numbered(&stem, copy, "json"), &ours).await? != ours {
+            copy += 1;
+        }
+        Ok(())
+    }
+
+    async fn open_earlier(&self) -> io::Result<Option<Box<Self>>> {
+        for epoch in (0..self.client.committee().epoch()).rev() {
+            for file in self.copies(&format!("epoch.{epoch}"), "json").await? {
+                if let Ok(committee) = Committee::from_json(&String::from_utf8_lossy(&file))
+                    && (committee.network(), committee.epoch())
+                        == (self.client.committee().network(), epoch)
+                    && let Ok(client) = Client::new(committee.into(), Options::default())
+                {
+                    return Ok(Some(
+                        Self::open(client, self.sender.clone(), self.files.path())?.into(),
+                    ));
+                }
+            }
+        }
+        Ok(None)
+    }
+
     /// Checks a proof by the directory alone.
     async fn verify(&self, proof: &[u8], saved: &Transaction) -> io::Result<Result<Paid, Flaw>> {
+        let mut wallet = self;
+        loop {
+            let verdict = wallet.verify_from_pinned(proof, saved).await?;
+            if matches!(verdict, Err(Flaw::WrongEpoch { found, expected }) if found < expected)
+                && let Some(earlier) =
+                    wallet.earlier.get_or_try_init(|| wallet.open_earlier()).await?
+            {
+                wallet = earlier;
+            } else {
+                return Ok(verdict);
+            }
+        }
+    }
+
+    async fn verify_from_pinned(
+        &self,
+        proof: &[u8],
+        saved: &Transaction,
+    ) -> io::Result<Result<Paid, Flaw>> {
         self.exchange_closings().await?;
         let trusted = match self.unsigned_round(proof) {
             Some(digest) => self.files.read(&round_name(&digest)).await?.map(|_| digest),

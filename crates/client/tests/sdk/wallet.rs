@@ -222,3 +222,10 @@ async fn a_new_client_sends_and_judges_a_transaction_within_a_raised_limit() {
 fn a_wallet_is_created_only_once() {
     assert!(Wallet::create(new_directory()).is_err());
 }
+
+#[tokio::test]
+async fn a_wallet_knows_what_it_paid_before_a_newer_committee_file_was_pinned() {
+    let (stage, dir) = (stage().await, new_directory());
+    let paid = wallet(&stage.fixture, stage.options, dir.path()).pay("order", b"5").await;
+    assert_stays_paid(&stage.fixture.successor(4..8, |_| {}), dir.path(), paid.unwrap()).await;
+}

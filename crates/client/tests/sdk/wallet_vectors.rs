@@ -103,6 +103,20 @@ fn after_a_change() -> Value {
     json!({ "committee": first.committee.file(), "directories": directories })
 }
 
+fn with_a_newer_file() -> Value {
+    let first = with_limit(Fixture::new(4), 64);
+    let (ours, file) = (signed(&first, Via::Either, 0), first.json());
+    let proof = Chain::new(&first).certify(std::slice::from_ref(&ours)).remove(0).to_bytes();
+    let files = [
+        ("6b.0.lktx", &ours.bytes()[..]),
+        ("6b.0.proof", &proof),
+        ("epoch.1.json", file.as_bytes()),
+    ];
+    let directories = [case("a proof from before the pinned epoch", &files, ["paid", "unlisted"])];
+    let second = first.successor(4..8, |file| unreachable(file, 64));
+    json!({ "committee": second.committee.file(), "directories": directories })
+}
+
 fn on_ethereum() -> Value {
     let fixture = with_limit(Fixture::new(4).on_chain(), 64);
     let ours = signed(&fixture, Via::Ledger, 0);
@@ -157,7 +171,7 @@ async fn check(committee: &Arc<Committee>, case: &Value) {
 
 #[tokio::test]
 async fn a_wallet_with_no_network_says_what_the_published_vectors_say() {
-    let networks = [after_a_change(), on_ethereum()];
+    let networks = [after_a_change(), with_a_newer_file(), on_ethereum()];
     for network in &networks {
         let committee = Arc::new(Committee::from_json(&network["committee"].to_string()).unwrap());
         for case in network["directories"].as_array().unwrap() {

@@ -319,7 +319,7 @@ class Client:
 
         It starts at a height, or after a certified header or its bytes, or at the newest batch.
         Raises `SafetyViolation` at a fork, or if a round of the ledger settles another log. Raises
-        `Refusal` if the start is pruned, or no member serves anything for `deadline_s`.
+        `Refusal` if the start is pruned. It waits while no member has the next batch.
         """
         verify = self.verifier.batch
         return Feed(self._sources, self._newest, self._poll_round, verify, False, start).items()

@@ -197,7 +197,9 @@ class Members:
             await asyncio.sleep(_HEALTH_CHECK_S)
             if not silent:
                 await self._check_again.wait()
-            asked = list(self.current()) if self._check_again.is_set() else silent
+            # First, as a change of committee is a reason to check again.
+            current = list(self.current())
+            asked = current if self._check_again.is_set() else silent
 
     async def _probe(self, member: int) -> bool:
         start = time.monotonic()

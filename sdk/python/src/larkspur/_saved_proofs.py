@@ -2,8 +2,10 @@
 
 from collections.abc import Iterator
 from contextlib import suppress
+from functools import cached_property
 from itertools import count
 
+from ._committee import Committee
 from ._directory import Directory
 from ._epochs import ClosingProof
 from ._errors import Invalid, require
@@ -19,8 +21,9 @@ class SavedProofs:
         self._files, self._verifier, self._committees = files, verifier, verifier.committees
         # The directory has the closing proof of each epoch from the pinned one up to this.
         self._unsaved_epoch = self._committees.pinned.epoch
+        self._has_saved_pinned = False
 
-    def exchange_closings(self) -> None:
+    def _exchange_closings(self) -> None:
         """Learns the closing proofs in the directory, and saves those that only the client has."""
         epoch = self._unsaved_epoch
         while self._exchange_closing(epoch):
@@ -42,10 +45,7 @@ class SavedProofs:
 
     def verdicts(self, attempt: str, saved: Transaction) -> Iterator[tuple[bytes, Paid | Invalid]]:
         """Each of the attempt's proofs, and what the directory alone shows of it."""
-        for name in _numbered(attempt, "proof"):
-            if (proof := self._files.read(name)) is None:
-                return
-            yield proof, self._verify(proof, saved)
+        return ((it, self._verify(it, saved)) for it in self._copies(attempt, "proof"))
 
     def save(self, attempt: str, ours: Paid) -> Paid:
         """Saves what it takes to check a verified proof, and then it, after any that do not verify.
@@ -53,7 +53,8 @@ class SavedProofs:
         Another caller's may have come first.
         """
         encoded = ours.proof.encoded
-        self.exchange_closings()
+        self._save_pinned()
+        self._exchange_closings()
         if digest := self._unsigned_round(encoded):
             self._files.create(f"round.{digest.hex()}", b"final\n")
         for name in _numbered(attempt, "proof"):
@@ -63,8 +64,33 @@ class SavedProofs:
                 return first
         return ours
 
+    def _save_pinned(self) -> None:
+        pinned = self._committees.pinned
+        names = _numbered(f"epoch.{pinned.epoch}", "json")
+        while not self._has_saved_pinned:
+            if self._files.create(next(names), pinned.file) == pinned.file:
+                self._has_saved_pinned = True
+
+    @cached_property
+    def _earlier(self) -> "SavedProofs | None":
+        """The same with the committee file that was pinned before, for the proofs of that time."""
+        pinned = self._committees.pinned
+        for epoch in reversed(range(pinned.epoch)):
+            for file in self._copies(f"epoch.{epoch}", "json"):
+                with suppress(Invalid):
+                    committee = Committee.parse(file)
+                    if (committee.network, committee.epoch) == (pinned.network, epoch):
+                        return SavedProofs(self._files, Verifier(committee))
+        return None
+
+    def _copies(self, stem: str, extension: str) -> Iterator[bytes]:
+        for name in _numbered(stem, extension):
+            if (copy := self._files.read(name)) is None:
+                return
+            yield copy
+
     def _verify(self, proof: bytes, saved: Transaction) -> Paid | Invalid:
-        self.exchange_closings()
+        self._exchange_closings()
         try:
             digest = self._unsigned_round(proof)
             if digest and self._files.read(f"round.{digest.hex()}") is None:
@@ -78,6 +104,8 @@ class SavedProofs:
             )
             require(paid.transaction.id == saved.id, "mismatch", "it is of another transaction")
         except Invalid as flaw:
+            if flaw.code == "wrong_epoch" and self._earlier:
+                return self._earlier._verify(proof, saved)
             return flaw
         return paid
 

@@ -32,6 +32,8 @@ export class Committee implements CommitteeFile {
   readonly quorum: number;
   /** What people compare, to know that they hold the same committee. */
   readonly fingerprint: Hex;
+  /** @internal What it was parsed from. */
+  readonly text: string;
   readonly #keys: BlsKey[];
   readonly #goodCertificates = new Set<string>();
 
@@ -48,7 +50,7 @@ export class Committee implements CommitteeFile {
       const fits = file.protocol !== undefined && file.parameters.maxPayloadBytes <= 65_536;
       ensure(fits, "bad_committee", "a contract needs version 2, and payloads of at most 64 KiB");
     }
-    return new Committee(file, possessedKeys(file.members));
+    return new Committee(file, possessedKeys(file.members), text);
   }
 
   /** @internal A worker thread's copy of a committee that its parent has checked. */
@@ -59,8 +61,9 @@ export class Committee implements CommitteeFile {
     );
   }
 
-  private constructor(file: CommitteeFile, keys: BlsKey[]) {
+  private constructor(file: CommitteeFile, keys: BlsKey[], text = "") {
     this.#keys = keys;
+    this.text = text;
     this.network = file.network;
     this.epoch = file.epoch;
     this.protocol = file.protocol;
