@@ -33,20 +33,6 @@ async fn known_issue_once_the_founders_have_left_a_wiped_member_needs_the_ledger
 }
 
 #[tokio::test]
-#[should_panic(expected = "it takes its own empty file for another's")]
-async fn known_issue_an_interrupted_settle_fails_each_time_that_it_is_run_again() {
-    let stage = Stage::start(committee_of(4)).await;
-    let (dir, held) = (stage.cluster.layout().dir(), stage.till.confirm(1).await);
-    fs::write(dir.join("paid.lkpc"), held[0].to_bytes()).unwrap();
-    // What a run leaves that is killed between making the file and writing it.
-    fs::write(dir.join("paid.lksp"), "").unwrap();
-    let (code, printed) = within("it settles", larkspur(dir, "settle paid.lkpc --wait")).await;
-    let is_refused = format!("{printed:?}").contains("is not that transaction's settlement proof");
-    assert!(!is_refused, "it takes its own empty file for another's");
-    assert_eq!((code, larkspur(dir, "verify paid.lksp").await.0), (0, 0));
-}
-
-#[tokio::test]
 async fn an_ordered_transaction_cannot_follow_a_mistyped_id() {
     let stage = Stage::start(committee_of(4)).await;
     let paid = stage.till.confirm(1).await.remove(0);
@@ -65,28 +51,4 @@ async fn an_ordered_transaction_cannot_follow_a_mistyped_id() {
         Outcome::Unknown { .. } => false,
     })
     .await;
-}
-
-#[tokio::test]
-#[should_panic(expected = "a true proof is called invalid")]
-async fn known_issue_status_refuses_a_members_answer_in_json() {
-    let stage = Stage::start(committee_of(4)).await;
-    let (dir, id) = (stage.cluster.layout().dir(), stage.till.confirm(1).await[0].id);
-    until("a member's answer verifies", async || {
-        let path = format!("/v1/transactions/{id}");
-        let answer = http_get(stage.config(MemberId(0)).api_listen, &path).await.unwrap();
-        fs::write(dir.join("answer.json"), answer.split_once("\r\n\r\n").unwrap().1).unwrap();
-        larkspur(dir, "verify answer.json").await.0 == 0
-    })
-    .await;
-    assert_ne!(larkspur(dir, "status answer.json").await.0, 3, "a true proof is called invalid");
-}
-
-#[tokio::test]
-#[should_panic(expected = "its own file is called invalid")]
-async fn known_issue_verify_refuses_the_closing_proofs_of_a_first_epoch() {
-    let stage = Stage::start(committee_of(4)).await;
-    let dir = stage.cluster.layout().dir();
-    until("it fetches", async || larkspur(dir, "epoch fetch --out none.lkcp").await.0 == 0).await;
-    assert_ne!(larkspur(dir, "verify none.lkcp").await.0, 3, "its own file is called invalid");
 }

@@ -79,7 +79,10 @@ impl Customer {
     fn cut_off(&self, deadline: Duration) -> Wallet {
         let committee = self.stage.cluster.committee();
         let member_urls = committee.ids().map(|id| (id, "http://127.0.0.1:0".into())).collect();
-        let options = Options { member_urls, deadline, ..options_for(&self.stage) };
+        let newest = self.stage.cluster.committees().newest().file().members.clone();
+        let later_urls =
+            newest.into_iter().map(|it| (it.url, "http://127.0.0.1:0".into())).collect();
+        let options = Options { member_urls, later_urls, deadline, ..options_for(&self.stage) };
         Wallet::open(Client::new(committee.clone(), options).unwrap(), key(), &self.dir).unwrap()
     }
 
