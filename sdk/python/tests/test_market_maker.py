@@ -8,7 +8,7 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from conftest import ROOT, Dev, run_dev
+from conftest import ROOT, Dev, needs_stand_in, run_dev
 
 from larkspur import Client, Refusal, SenderKey
 
@@ -26,6 +26,7 @@ def run(dev: Dev, *flags: str) -> subprocess.CompletedProcess[str]:
     return subprocess.run(command, cwd=dev.dir, capture_output=True, text=True, timeout=120)
 
 
+@needs_stand_in
 def test_an_outbox_in_use_is_left_alone(dev: Dev, example: dict[str, Any], tmp_path: Path) -> None:
     outbox = example["Outbox"](tmp_path / "quotes")
     quotes = [SenderKey.generate().sign(dev.committee, b"quote", expiry_ms=int(time.time() * 1000))]
@@ -44,7 +45,7 @@ async def test_a_quote_that_the_ledger_has_pruned_stops_no_start(
     outbox = example["Outbox"](tmp_path / "quotes")
     outbox.add([quote := SenderKey.generate().sign(dev.committee, b"quote")])
     async with Client(dev.committee) as client:
-        client.inclusion = pruned
+        client.fate = pruned
         await example["MarketMaker"](client, outbox).recover()
     said = capsys.readouterr().out
     assert "0 are dead and 0 have settled" in said and quote.id.hex() in said

@@ -6,6 +6,7 @@ import signal
 from dataclasses import replace
 
 import pytest
+from conftest import needs_founders
 
 from larkspur import Client, Confirmed, Options, Refused, SenderKey, Transaction, Unknown
 
@@ -23,6 +24,7 @@ def code(outcome):
 
 
 @pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP, signal.SIGTERM])
+@needs_founders
 async def test_thousands_in_flight_keep_their_order_when_their_member_fails(own_dev, fault):
     options = Options(prefer=[0], hedge_after_s=5)
     async with Client(own_dev.committee, options) as client:
@@ -41,7 +43,7 @@ async def test_thousands_in_flight_keep_their_order_when_their_member_fails(own_
 async def test_what_names_no_predecessor_waits_its_turn(dev):
     async with Client(dev.committee) as client:
         stream = client.stream(KEY)
-        largest = bytes(dev.committee.parameters.max_payload_bytes)
+        largest = bytes((await client.refresh_committees()).newest.parameters.max_payload_bytes)
         signed = [stream.sign(b"a"), stream.sign(largest), stream.sign(b"c")]
         assert [transaction.after for transaction in signed] == [None, None, signed[1].id]
         outcomes = await asyncio.gather(*[await stream.send(each) for each in signed])
