@@ -1,16 +1,16 @@
 //! Open bugs that only real members show. `docs/known-issues.md` describes each.
 
-use std::{fs, time::Duration};
+use std::time::Duration;
 
 use larkspur_client::{Code, Outcome};
 use larkspur_harness::{
     cluster::Options,
     faults::{Action, Target},
 };
-use larkspur_proof::{MemberId, TransactionDraft, Via, codec::Codec};
+use larkspur_proof::{MemberId, TransactionDraft, Via};
 use tokio::time::timeout;
 
-use crate::stage::{Stage, committee_of, http_get, larkspur, until, within};
+use crate::stage::{Stage, committee_of, until};
 
 /// How long a test waits for what its bug prevents.
 pub const PATIENCE: Duration = Duration::from_secs(15);
