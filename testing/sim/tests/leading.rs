@@ -124,11 +124,10 @@ fn attackers_move_no_right_clock_and_do_not_keep_a_wrong_one_from_being_overrule
     }
 }
 
-/// Operators mark no start as a network's first, so that one uses up the member's handover (E6).
+/// Operators mark no start as a network's first, and that one must not use up the member's handover (E6).
 /// Here a crash before the first block stands for such a start.
 #[test]
-#[should_panic(expected = "it abstains until the term ends")]
-fn known_issue_a_members_first_restart_waits_a_term_to_vote() {
+fn the_leader_hands_over_at_a_members_first_restart() {
     let hands_over = |unmarked: &[u8]| {
         let (mut scenario, restart) = (Scenario::calm(0, 4), Fault::Crash(LastWrite::Kept));
         (scenario.tuning.term_ms, scenario.healed_ms) = (10_000, 8_000);

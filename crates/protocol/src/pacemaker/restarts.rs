@@ -6,6 +6,7 @@
 //! tell each leader alone, and would have an allowance with each.
 
 use larkspur_chain::{RecoveryNonce, View};
+use larkspur_proof::MemberSet;
 
 /// Set in a start nonce if its member expects to abstain, as it does at any start but its first.
 pub const HANDOVER_BIT: u128 = 2;
@@ -17,6 +18,9 @@ pub struct Restarts {
     quiet_ms: u64,
     /// The log time of each member's last nonce that asked for a handover.
     asked_ms: Vec<Option<u64>>,
+    /// The members that have had any nonce. The first is not charged, as no operator can mark a
+    /// member's first start as such.
+    started: MemberSet,
     /// The newest view that should end early.
     shortened: Option<View>,
 }
@@ -24,14 +28,24 @@ pub struct Restarts {
 impl Restarts {
     pub fn new(size: usize, term_ms: u64) -> Self {
         let quiet_ms = term_ms.saturating_mul(QUIET_ROTATIONS * size as u64);
-        Self { quiet_ms, asked_ms: vec![None; size], shortened: None }
+        Self {
+            quiet_ms,
+            asked_ms: vec![None; size],
+            started: MemberSet::default(),
+            shortened: None,
+        }
     }
 
     /// Takes the nonces of the log's next batch.
     pub fn on_appended(&mut self, view: View, log_time_ms: u64, nonces: &[RecoveryNonce]) {
-        for asking in nonces.iter().filter(|it| it.nonce & HANDOVER_BIT != 0) {
-            let Some(asked_ms) = self.asked_ms.get_mut(asking.member.index()) else { continue };
-            let before_ms = asked_ms.replace(log_time_ms);
+        for &RecoveryNonce { member, nonce } in nonces {
+            let Some(asked_ms) = self.asked_ms.get_mut(member.index()) else { continue };
+            let is_charged = self.started.contains(member);
+            self.started.insert(member);
+            if nonce & HANDOVER_BIT == 0 {
+                continue;
+            }
+            let before_ms = std::mem::replace(asked_ms, is_charged.then_some(log_time_ms));
             if before_ms.is_none_or(|ms| log_time_ms.saturating_sub(ms) >= self.quiet_ms) {
                 self.shortened = Some(view);
             }
@@ -62,6 +76,9 @@ mod tests {
             (40_000, 1, 7, false),
             (79_999, 1, 11, false),
             (119_999, 1, 15, true),
+            (120_000, 3, 3, true),
+            (120_001, 3, 7, true),
+            (120_002, 3, 11, false),
         ];
         for (view, (log_time_ms, member, nonce, ends)) in (1..).map(View).zip(table) {
             let nonces = [RecoveryNonce { member: MemberId(member), nonce }];
