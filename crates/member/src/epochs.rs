@@ -132,7 +132,11 @@ impl Epochs {
             }
             calls.spawn(self.clone().look_in_log());
             let (mut height, mut since) = (newest(), Instant::now());
-            let is_closing = || status.borrow().plan.is_some_and(|plan| plan.is_submitted);
+            // A plan is submitted only to those that have seats, so a joiner cannot tell when.
+            let is_closing = || {
+                let status = status.borrow();
+                status.plan.is_some_and(|plan| plan.is_submitted || status.standby().is_some())
+            };
             while since.elapsed() < if is_closing() { PATIENCE_WITH_A_PLAN } else { patience } {
                 sleep(WATCH_PERIOD).await;
                 if height != newest() && self.suspected.load(Relaxed) < known.newest().epoch() {

@@ -59,10 +59,9 @@ async fn a_member_takes_a_plan_only_if_a_quorum_accepted_it_with_their_safety_st
 }
 
 /// A joiner has only accepted the plan, as it is submitted to the current members alone. If its
-/// source freezes at the close, the next quorum waits until its usual patience has run out.
+/// source freezes at the close, the next quorum must not wait for its usual patience.
 #[tokio::test]
-#[should_panic(expected = "a joiner does not ask for the closing proof")]
-async fn known_issue_a_joiner_is_slow_to_learn_that_the_epoch_has_closed() {
+async fn a_joiner_soon_asks_whether_the_epoch_has_closed() {
     let asks_again = async |is_submitted| {
         let (mut file, dir) = (Fixture::new(4).committee.file().clone(), tempfile::tempdir());
         file.members.iter_mut().for_each(|member| member.url = "no URL".into());
