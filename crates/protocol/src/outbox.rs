@@ -101,6 +101,10 @@ impl Outbox {
         self.actions.push(Action::Blame(peer, what));
     }
 
+    pub fn report_fork(&mut self, rival: std::sync::Arc<larkspur_proof::CertifiedHeader>) {
+        self.actions.push(Action::ReportFork(rival));
+    }
+
     pub fn take(&mut self) -> Actions {
         Actions(std::mem::take(&mut self.actions))
     }

@@ -114,13 +114,14 @@ pub struct Authenticator {
     /// That one, and those of the earlier epochs, of which it verifies only certificates.
     committees: Committees,
     verify: Box<dyn Verify>,
+    rival: Option<Arc<CertifiedHeader>>,
 }
 
 impl Authenticator {
     /// Verifies against the newest of these committees, which `verify` must be for.
     pub fn new(committees: impl Into<Committees>, verify: Box<dyn Verify>) -> Self {
         let committees: Committees = committees.into();
-        Self { committee: committees.newest().clone(), committees, verify }
+        Self { committee: committees.newest().clone(), committees, verify, rival: None }
     }
 
     /// The committees of this epoch and of all before it.
@@ -186,12 +187,42 @@ impl Authenticator {
 
     /// Accepts what [`CertifiedHeader::verify`] accepts, against [`Committees::of`] the header.
     pub fn certified(&mut self, certified: &CertifiedHeader) -> bool {
-        let Ok(committee) = self.committees.of(&certified.header) else { return false };
+        let voucher = certified.voucher.as_ref().map(|it| &it.header);
+        [&certified.header].into_iter().chain(voucher).all(|it| self.committees.of(it).is_ok())
+            && self.is_signed(certified)
+    }
+
+    /// Who is to blame for a header that [`Self::certified`] has refused. Nobody is, if a quorum signed
+    /// it on another branch: its sender may honestly have taken a rival closing proof (F5).
+    pub fn blame(
+        &mut self,
+        from: MemberId,
+        certified: &CertifiedHeader,
+        what: &'static str,
+    ) -> Misbehaviour {
+        let is_outside = matches!(
+            self.committees.of(&certified.header),
+            Err(larkspur_proof::Error::OutsideEpoch { .. })
+        );
+        // Only the first is verified, as no ban limits how many come.
+        if is_outside && (self.rival.is_some() || self.is_signed(certified)) {
+            self.rival.get_or_insert_with(|| Arc::new(certified.clone()));
+            return Misbehaviour { members: MemberSet::default(), what };
+        }
+        Misbehaviour::by(from, what)
+    }
+
+    /// The first certificate of another branch that was shown.
+    pub fn rival(&self) -> Option<&Arc<CertifiedHeader>> {
+        self.rival.as_ref()
+    }
+
+    fn is_signed(&mut self, certified: &CertifiedHeader) -> bool {
+        let committee = self.committees.nearest(certified.header.epoch);
         let Ok(signed) = certified.signed_header(committee) else { return false };
         let (certificate, digest) = (&certified.certificate, signed.digest());
         let (signers, sum) = (certificate.signers, &certificate.signature);
         signers.len() >= committee.quorum()
-            && self.committees.of(signed).is_ok()
             && match committee.epoch() == self.committee.epoch() {
                 true => self.verify.signed(signers, &digest, sum),
                 false => self.verify.signed_earlier(committee, signers, &digest, sum),
@@ -226,5 +257,30 @@ impl Misbehaviour {
     /// One member's misbehaviour.
     pub fn by(member: MemberId, what: &'static str) -> Self {
         Self { members: [member].into_iter().collect(), what }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use larkspur_proof::{ClosingProof, fixtures::Fixture};
+
+    use super::*;
+
+    #[test]
+    fn a_header_of_another_branch_is_kept_if_a_quorum_signed_it_and_blamed_if_not() {
+        let fixture = Fixture::new(4);
+        let next = fixture.successor(4..8, |_| ());
+        let [ours, theirs] = [1, 2].map(|ms| fixture.log().close(ms, &next));
+        let mut known = Committees::from(fixture.committee.clone());
+        known.learn(&ClosingProof::of(&ours).unwrap()).unwrap();
+        let verify = Box::new(Verifier::new(next.committee.clone(), [0; 32]));
+        let mut authenticator = Authenticator::new(known, verify);
+        let certificate = ours.certified.certificate;
+        let forged = CertifiedHeader { certificate, ..(*theirs.certified).clone() };
+        for (shown, is_signed) in [(&forged, false), (&theirs.certified, true)] {
+            assert!(!authenticator.certified(shown));
+            assert_eq!(authenticator.blame(MemberId(1), shown, "").members.is_empty(), is_signed);
+            assert_eq!(authenticator.rival(), is_signed.then_some(&theirs.certified));
+        }
     }
 }

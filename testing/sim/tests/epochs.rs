@@ -241,10 +241,9 @@ fn a_joiner_that_first_starts_long_after_its_epoch_began_skips_none_of_that_epoc
     }
 }
 
-/// Every clock is 20 minutes fast for 4 s. Members doubt that (T5), but each epoch's replica begins afresh.
+/// Every clock is 20 minutes fast for 4 s. Members doubt that (T5), and so must the next epoch's replicas.
 #[test]
-#[should_panic(expected = "log time has followed the jump")]
-fn known_issue_log_time_follows_a_short_jump_of_the_clocks_at_a_change() {
+fn log_time_does_not_follow_a_short_jump_of_the_clocks_at_a_change() {
     let follows = |change_ms| {
         let mut scenario = changing(0, [Change::to(0..4, change_ms)]);
         scenario.healed_ms = 9_000;

@@ -57,9 +57,8 @@ fn closed_twice() -> Scenario {
 }
 
 #[test]
-#[should_panic(expected = "an honest member is blamed")]
-fn known_issue_after_two_closing_proofs_honest_members_ban_each_other() {
-    // About half of all seeds show it.
+fn after_two_closing_proofs_no_honest_member_bans_another() {
+    // In about half of all seeds, the next committee is split between the two branches.
     for seed in 1..=SEEDS {
         let violation = run(&Scenario { seed, ..closed_twice() }, Options::default()).violation;
         let is_blamed = violation.as_ref().is_some_and(|it| it.what.contains("blamed"));

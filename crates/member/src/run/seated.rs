@@ -88,6 +88,7 @@ impl Process<'_> {
             links,
             gates: Default::default(),
             disk,
+            data: self.member.config.data.clone(),
             workers,
             background,
             gateway: self.gateway.clone(),

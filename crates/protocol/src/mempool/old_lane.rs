@@ -5,13 +5,15 @@ use larkspur_proof::{Entries, MemberId, Transaction, codec::Codec};
 use larkspur_safety::Safety;
 
 use super::{Mempool, lane::Lane, pass_own_bundles};
-use crate::context::Context;
+use crate::{context::Context, time::Belief};
 
 /// A member's lane of an epoch that has closed.
 pub struct OldLane {
     lane: Lane,
     epoch: u64,
     member: MemberId,
+    /// Its view of a jump of its clock, which goes to the same replica (T5).
+    pub(crate) clock: Option<Belief>,
 }
 
 impl OldLane {
@@ -25,7 +27,8 @@ impl OldLane {
 impl Mempool {
     /// A member that still has an earlier lane has not joined this epoch, and has taken nothing in.
     pub fn into_old_lane(self, cx: &Context) -> OldLane {
-        let own = OldLane { lane: self.lane, epoch: cx.committee.epoch(), member: cx.me };
+        let own =
+            OldLane { lane: self.lane, epoch: cx.committee.epoch(), member: cx.me, clock: None };
         self.old_lane.unwrap_or(own)
     }
 

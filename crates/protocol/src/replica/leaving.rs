@@ -30,12 +30,17 @@ impl Replica {
     pub fn leave(self) -> Departure {
         assert!(self.leaving == Leaving::Done, "a replica leaves only an epoch that has closed");
         let recovered = self.safety.disk_at_rest().expect("it has written nothing since");
-        Departure { recovered, lane: self.mempool.into_old_lane(&self.cx) }
+        let mut lane = self.mempool.into_old_lane(&self.cx);
+        lane.clock = self.time.wall_clocks.belief(self.cx.clock.now());
+        Departure { recovered, lane }
     }
 
     /// Has a new replica submit what is left of the member's lane of an earlier epoch, in order and
     /// ahead of anything else. Call it before the first event.
     pub fn inherit(&mut self, lane: OldLane) {
+        if let Some(belief) = lane.clock {
+            self.time.wall_clocks.inherit(belief, self.cx.clock.now_ms);
+        }
         self.mempool.inherit(&self.safety, lane);
     }
 

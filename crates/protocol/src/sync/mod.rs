@@ -1,6 +1,7 @@
 //! Getting what this member has missed: single blocks and bundles, or whole runs of batches.
 
 mod catch_up;
+mod declines;
 mod fetcher;
 mod held_starts;
 mod joining;

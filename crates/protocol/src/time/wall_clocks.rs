@@ -47,6 +47,15 @@ impl Reading {
     }
 }
 
+/// What a member takes into its next epoch, so that a change ends no doubt and begins none. The times
+/// are those at which it left.
+#[derive(Clone, Copy)]
+pub struct Belief {
+    believed_ms: u64,
+    shared_ms: Option<u64>,
+    has_settled: bool,
+}
+
 pub struct WallClocks {
     quorum: usize,
     max_faulty: usize,
@@ -107,6 +116,24 @@ impl WallClocks {
                 self.shared_ms.max(self.confirmed_ms.min(Some(own_ms.min(self.log_ms))));
             (self.believed_ms, self.doubted_since_ms) = (self.shared_ms.max(Some(own_ms)), None);
         }
+    }
+
+    /// `None` unless the clock is far from what is believed, so that a new replica would misjudge it.
+    pub fn belief(&self, now: Now) -> Option<Belief> {
+        let believed_ms = self.believed_ms.filter(|ms| (ms - zero_ms(now)).abs() > MAX_JUMP_MS)?;
+        let shared_ms = self.shared_ms.map(|ms| time_ms(ms, now));
+        Some(Belief {
+            believed_ms: time_ms(believed_ms, now),
+            shared_ms,
+            has_settled: self.has_settled,
+        })
+    }
+
+    pub fn inherit(&mut self, belief: Belief, steady_ms: u64) {
+        let zero = |unix_ms| zero_ms(Now { steady_ms, unix_ms });
+        (self.believed_ms, self.shared_ms) =
+            (Some(zero(belief.believed_ms)), belief.shared_ms.map(zero));
+        self.has_settled = belief.has_settled;
     }
 
     fn has_jumped(&self, own_ms: i128) -> bool {

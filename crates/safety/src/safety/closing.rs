@@ -36,7 +36,7 @@ impl Safety {
             && Batch::checkpoint_digest(&proof.checkpoint) == header.checkpoint
             && self.authenticator.certified(&proof.certified);
         if !is_good {
-            return Err(Misbehaviour::by(from, "a bad closing proof"));
+            return Err(self.authenticator.blame(from, &proof.certified, "a bad closing proof"));
         }
         self.on_certificate(from, &proof.certified)?;
         self.closing_proof.get_or_insert(proof);

@@ -84,7 +84,10 @@ impl Safety {
         {
             return Ok(Advance::None);
         }
-        let qc = self.authenticator.qc(qc).ok_or(Misbehaviour::by(from, "a bad QC"))?;
+        // One without votes may be the origin of a member that has taken a rival closing proof (F5).
+        let may_be_honest = qc.signers.is_empty() && self.authenticator.origin().is_some();
+        let members = (!may_be_honest).then_some(from).into_iter().collect();
+        let qc = self.authenticator.qc(qc).ok_or(Misbehaviour { members, what: "a bad QC" })?;
         Ok(self.add_qc(qc))
     }
 

@@ -22,7 +22,7 @@ impl Safety {
             return Ok(());
         }
         if !self.authenticator.certified(certified) {
-            return Err(Misbehaviour::by(from, "a bad certificate"));
+            return Err(self.authenticator.blame(from, certified, "a bad certificate"));
         }
         let height = self.certifier.set_highest_shown(certified);
         if certified.certificate.signers.contains(self.me) && height > self.signer.tip_height() {

@@ -215,6 +215,7 @@ impl World {
                 _,
                 "a forgery of this member's signature" | "a forgery of this member's share",
             ) if me == BYZANTINE => {}
+            Action::ReportFork(rival) => panic!("{me} reports a fork: {rival:?}"),
             Action::Blame(peer, what) => assert_eq!(peer, BYZANTINE, "{me} blames it for {what}"),
             Action::ReadLedger { .. } | Action::Refuse(..) | Action::Closed(_) => {}
         }

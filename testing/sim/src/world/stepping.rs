@@ -144,6 +144,7 @@ impl World<'_> {
             Action::Publish(_)
             | Action::PublishEarly(_)
             | Action::Refuse(..)
+            | Action::ReportFork(_)
             | Action::Blame(..) => {}
         }
     }
