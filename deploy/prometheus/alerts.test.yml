@@ -274,6 +274,18 @@ tests:
             exp_annotations: *waits-for-archives
   - interval: 1m
     input_series:
+      - { series: 'larkspur_quorum_lost{instance="bad"}', values: 1x60 }
+      - { series: 'larkspur_quorum_lost{instance="good"}', values: 0x60 }
+    alert_rule_test:
+      - alertname: LarkspurQuorumLost
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: { instance: bad, severity: page }
+            exp_annotations:
+              summary: A quorum of members have lost or old disks. Waiting will not help.
+              runbook: runbook.md#a-quorum-is-lost
+  - interval: 1m
+    input_series:
       - { series: 'larkspur_reaches_ledger{instance="bad"}', values: 0x60 }
       - { series: 'larkspur_reaches_ledger{instance="good"}', values: 1x6 0x3 1x50 }
     alert_rule_test:

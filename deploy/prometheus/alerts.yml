@@ -16,6 +16,13 @@ groups:
         annotations:
           summary: The member refuses transactions, or does not vote.
           runbook: runbook.md#a-member-is-not-ready
+      - alert: LarkspurQuorumLost
+        expr: larkspur_quorum_lost == 1
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: A quorum of members have lost or old disks. Waiting will not help.
+          runbook: runbook.md#a-quorum-is-lost
       - alert: LarkspurNoCertificates
         expr: changes(larkspur_certified_height[1m30s]) == 0
         for: 1m
