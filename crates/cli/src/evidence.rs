@@ -69,7 +69,7 @@ pub async fn run(args: Args, output: Output) -> Result {
             let mut found =
                 Err(Failure::new(Exit::Unknown, anyhow!("the two files show no conflict"))
                     .advise("leave out --offline: a fork may show only in another header"));
-            // Evidence holds claims of one epoch, so each epoch's are held against the log by themselves.
+            // Only claims of one epoch name anyone, so each epoch's are held against the log alone.
             for claims in claims.chunk_by(|a, b| epoch_of(a) == epoch_of(b)) {
                 if let Some(client) = client.as_ref().filter(|_| found.is_err()) {
                     output.progress("asking the ledger and the members for their headers");
@@ -78,9 +78,17 @@ pub async fn run(args: Args, output: Output) -> Result {
                             .await;
                 }
             }
-            found.map_err(|failure| across_epochs(&claims).unwrap_or(failure))?
+            found.or_else(|failure| across_epochs(&claims, &known).unwrap_or(Err(failure)))?
         }
     };
+    // Vouchers can hide who made a conflict within one chain, but not who forked from the true one (A6).
+    if let Some(client) = &client
+        && evidence.lacks_opening().is_none()
+        && let committee = known.nearest(epoch_of(&evidence.first))
+        && evidence.verify(committee).is_ok_and(|verdict| verdict.culprits.is_empty())
+    {
+        evidence = find_fork(&claims, committee, &sources(client)?).await.unwrap_or(evidence);
+    }
     let committee = known.nearest(epoch_of(&evidence.first)).clone();
     if evidence.lacks_opening().is_some()
         && let Some(client) = &client
@@ -89,7 +97,7 @@ pub async fn run(args: Args, output: Output) -> Result {
             .progress("asking for the batch in which the rival chain left the early header's view");
         evidence = Source::name_culprits(&sources(client)?, evidence, &committee).await;
     }
-    let verdict = evidence.verify(&committee)?;
+    let verdict = evidence.verify_in(&known)?;
     let file = out.write(None, "lkev", &evidence.to_bytes())?;
     let accusation = Accusation::of(&verdict, &committee, &file);
     output.print(&accusation, &accusation)
@@ -114,8 +122,7 @@ fn read_input(path: &Path, known: &Committees) -> Result<Input> {
     let committee = |claim: &Claim| known.nearest(claim.certified.header().epoch);
     let bytes = user::read_unwrapped(path)?;
     if bytes.starts_with(b"LKEV") {
-        let verified =
-            |it: Evidence| it.verify(committee(&it.first)).map(|_| Input::Evidence(it.into()));
+        let verified = |it: Evidence| it.verify_in(known).map(|_| Input::Evidence(it.into()));
         return Evidence::from_bytes(bytes)
             .and_then(verified)
             .map_err(|error| user::invalid(path, &error));
@@ -142,15 +149,36 @@ fn pair(first: &Claim, second: &Claim) -> Option<Evidence> {
 }
 
 /// Two claims that conflict, though each fits the closing header between them.
-fn across_epochs(claims: &[Claim]) -> Option<Failure> {
+fn across_epochs(claims: &[Claim], known: &Committees) -> Option<Result<Evidence>> {
     let [first, second] = claims else { return None };
     let conflict = first.conflict_with(second)?;
+    let evidence = Evidence::new(first.clone(), second.clone());
+    if evidence.verify_in(known).is_ok() {
+        return Some(Ok(evidence));
+    }
     let error =
         anyhow!("the files prove that {conflict}, but are of two epochs, and so name nobody");
-    Some(
-        Failure::new(Exit::Violation, error)
-            .advise("keep both: over f members of one of those epochs are faulty"),
-    )
+    Some(Err(Failure::new(Exit::Violation, error)
+        .advise("keep both: over f members of one of those epochs are faulty")))
+}
+
+/// One of the claims with a source's other header of the same height.
+async fn find_fork(
+    claims: &[Claim],
+    committee: &Committee,
+    sources: &[Source],
+) -> Option<Evidence> {
+    let height = |claim: &Claim| claim.certified.header().height;
+    let heights = claims.iter().map(height).collect();
+    let mut answers = ask(sources, &heights, committee);
+    while let Some(answer) = answers.next().await {
+        let Some(theirs) = answer else { continue };
+        let mut level = claims.iter().filter(|claim| height(claim) == height(&theirs));
+        if let Some(evidence) = level.find_map(|claim| pair(claim, &theirs)) {
+            return Some(evidence);
+        }
+    }
+    None
 }
 
 /// Searches again if the members that were asked turn out to have been replaced.

@@ -150,7 +150,7 @@ impl Verifier<'_> {
             Kind::Evidence => {
                 let evidence = Evidence::from_bytes(bytes).map_err(invalid)?;
                 let committee = self.known.nearest(evidence.first.certified.header().epoch);
-                let verdict = evidence.verify(committee).map_err(invalid)?;
+                let verdict = evidence.verify_in(&self.known).map_err(invalid)?;
                 let accusation = Accusation::of(&verdict, committee, path);
                 output
                     .print(&accusation, format_args!("valid: {accusation}"))

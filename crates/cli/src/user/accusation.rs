@@ -43,8 +43,8 @@ impl fmt::Display for Accusation {
             return write!(
                 f,
                 "{file} proves that {}, so more than f members are faulty. It names none of them, as \
-                 a certificate is early, or only vouches for its header. If one is early, run `larkspur \
-                 evidence` on this file while the ledger or a member serves the other chain",
+                 a certificate is early, only vouches for its header, or is of another epoch. If one is \
+                 early, run `larkspur evidence` on this file while the ledger or a member serves the other chain",
                 self.summary
             );
         }

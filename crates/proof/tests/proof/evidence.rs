@@ -227,8 +227,7 @@ proptest! {
 
 /// The two headers that were signed do not conflict by themselves.
 #[test]
-#[should_panic(expected = "the evidence names nobody")]
-fn known_issue_with_a_short_lifetime_a_quorum_can_hide_behind_vouchers() {
+fn a_quorum_cannot_hide_a_fork_behind_vouchers_under_any_lifetime() {
     let culprits = |max_lifetime_ms| {
         let fixture = Fixture::with_lifetime(4, max_lifetime_ms);
         let [ours, theirs] = [(0, 1), (1, 5)].map(|(salt, signed)| {

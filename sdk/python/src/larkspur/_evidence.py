@@ -204,8 +204,20 @@ class Evidence:
         """Whether the claims conflict, but name nobody without an opening."""
         return self._best_conflict()[1] and self.opening is None
 
+    def spans_epochs(self) -> bool:
+        """Whether it gives one transaction a position in each of two epochs."""
+        if isinstance(self.second, Tc) or self.opening or self.ancestor:
+            return False
+        return any(
+            conflict == Conflict.TWO_POSITIONS and a.epoch != b.epoch
+            for conflict, a, b in self._conflicts(self.first, self.second)
+        )
+
     def judge(self, committee: Committee) -> Verdict:
         """What it proves, if its claims have been verified."""
+        # Retired keys could have forged the older claim.
+        if self.spans_epochs():
+            return Verdict(Conflict.TWO_POSITIONS, (), committee.epoch)
         if isinstance(self.second, Tc):
             return self._judge_tc(committee, self.second)
         if self.ancestor:
@@ -216,7 +228,11 @@ class Evidence:
         early, rival = self.first, self.second
         if not any(map(early.may_be_abandoned_for, rival.headers())):
             early, rival = rival, early
-        against = list(rival.certified.signers) if self._is_within_lookback(committee) else []
+        ours, theirs = early.certified.header, rival.certified.header
+        # Even a signer that has not seen that height has only one history tree.
+        is_fork = not self.opening and ours.height == theirs.height and ours.digest != theirs.digest
+        is_answerable = is_fork or self._is_within_lookback(committee)
+        against = list(rival.certified.signers) if is_answerable else []
         if self.opening:
             require(needs_opening, "mismatch", "the claims need no opening")
             self.opening.check(committee, early.certified.header.view, rival.certified.header)

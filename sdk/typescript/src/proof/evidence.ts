@@ -48,7 +48,7 @@ export interface Verdict {
   /**
    * At least f+1 faulty members. There are none if one claim is early, the other is of a later
    * view, and the evidence has no opening. Nor are there if it rests on a header so far below
-   * the signed ones that their signers need not have seen it.
+   * the signed ones that their signers need not have seen it, or on claims of two epochs.
    */
   readonly culprits: readonly number[];
   /** The epoch whose members those numbers are. */
@@ -86,11 +86,25 @@ export function verifyEvidence(trusted: Trusted, bytes: Uint8Array): Verdict {
         reader.flag() ? readOpening(reader) : undefined,
       ] as const,
   );
-  const committee = Committees.from(trusted).nearest(first.certified.header.epoch);
+  const known = Committees.from(trusted);
+  const committee = known.nearest(first.certified.header.epoch);
+  const spansEpochs =
+    "claim" in other &&
+    !other.ancestor &&
+    !opening &&
+    other.claim.certified.header.epoch !== first.certified.header.epoch &&
+    first.inclusion !== undefined &&
+    first.inclusion.id === other.claim.inclusion?.id &&
+    !first.certified.header.first
+      .plus(first.inclusion.slot)
+      .equals(other.claim.certified.header.first.plus(other.claim.inclusion.slot));
   for (const { certified, inclusion } of "claim" in other ? [first, other.claim] : [first]) {
-    checkCertifiedHeader(committee, certified);
+    const signers = spansEpochs ? known.nearest(certified.header.epoch) : committee;
+    checkCertifiedHeader(signers, certified);
     if (inclusion) provedPosition(certified.header, inclusion);
   }
+  // Retired keys could have forged the older claim.
+  if (spansEpochs) return { conflict: "two_positions", culprits: [], epoch: committee.epoch };
   if ("tc" in other) {
     const { kind, header, signers } = first.certified;
     const isDropped = kind === "early" && drops(committee, other.tc, header);
@@ -107,7 +121,13 @@ export function verifyEvidence(trusted: Trusted, bytes: Uint8Array): Verdict {
   const [{ certified: early }, { certified: rival }] = firstIsEarly
     ? [first, second]
     : [second, first];
-  const answerable = isWithinLookback(committee, [early, rival], opening) ? rival.signers : [];
+  // Even a signer that has not seen that height has only one history tree.
+  const isFork =
+    !opening &&
+    early.header.height === rival.header.height &&
+    early.header.digest !== rival.header.digest;
+  const answerable =
+    isFork || isWithinLookback(committee, [early, rival], opening) ? rival.signers : [];
   let against = found.needsOpening ? [] : answerable;
   if (opening) {
     ensure(found.needsOpening, "mismatch", "the claims need no opening");

@@ -401,7 +401,23 @@ fn evidence(story: &Epochs) -> Vec<(&'static str, Case)> {
             (ConfirmedHeader::from(early.clone()).into(), claim(&long[3 + above]).into());
         case(name, &Evidence { first, second, opening }, error)
     };
+    let again = story.logs[3].clone().append(NOW_MS + 300, transactions(&story.fixtures[0], 0..1));
+    let unsigned = CertifiedHeader {
+        certificate: batches[3].certified.certificate,
+        ..(*again.certified).clone()
+    };
+    let unsigned = Batch { certified: unsigned.into(), ..again.clone() };
+    let repeated = |name, later: &Batch, error| {
+        let [first, second] = [&batches[0], later].map(|it| it.preconfirmation(0).unwrap().into());
+        case(name, &Evidence::new(first, second), error)
+    };
     vec![
+        ("1_to_2", repeated("positions in two epochs", &again, GOOD)),
+        (
+            "1_to_2",
+            repeated("positions in two epochs, the later not signed", &unsigned, "bad_signature"),
+        ),
+        ("1", repeated("positions in two epochs, the later not known", &again, "wrong_epoch")),
         ("1", of("a closing header, and its child in the same epoch", &batches[2], &child, GOOD)),
         ("1_to_3", of("a closing header, and one far above it", &batches[2], &far, GOOD)),
         ("1", of("a child with another opened_by", &batches[0], &reopened, GOOD)),
@@ -442,7 +458,12 @@ fn evidence_that_looks_back(story: &Epochs) -> Vec<(&'static str, Case)> {
             }
         };
         let [lower, higher] = [0, 1].map(|at| vouched(&chain, at, 2));
+        let mut other = fixture.log();
+        let fork = [0, 1, 2, 3].map(|nth| other.append(NOW_MS + nth, Vec::new()));
+        let forked =
+            Evidence::new(lower.certified.clone().into(), vouched(&fork, 0, 3).certified.into());
         for (name, evidence, names) in [
+            ("vouchers for two headers of one height", forked, true),
             ("a voucher for the higher of two positions", repeated(&chain[0], &higher), true),
             ("a voucher for the lower of them", repeated(&lower, &chain[1]), verifier == "1"),
             ("an opening 256 heights below both signed headers", abandoned(256), verifier == "1"),

@@ -59,8 +59,7 @@ pub fn of_bytes(kind: &str, trusted: &Committees, bytes: Vec<u8>) -> Outcome {
             Ok(says)
         }),
         "evidence" => decode(bytes, |it: Evidence| {
-            let committee = trusted.nearest(it.first.certified.header().epoch);
-            let Verdict { conflict, culprits } = it.verify(committee)?;
+            let Verdict { conflict, culprits } = it.verify_in(trusted)?;
             Ok(json!({ "conflict": conflict.kind(), "culprits": members(culprits) }))
         }),
         "final_rounds" => decode(bytes, |it| round(&it, committee)),
