@@ -11,3 +11,9 @@ A second reader found it as strict as before.
 
 **That widens the margin, and does not remove the race.** Ten plain runs passed. In the slowed setting one run of three passed, one gave no result in 90 s, and one ran out after 2.7 to 3.0 million answers.
 Pausing from the start, or a pool that is refilled, is left to try.
+
+## Later: a pause that waits for the floods
+
+A pause now lasts until the floods at the running members have caught up, for up to 1.5 s more. Ten runs of ten passed on three busy cores, five of them with the client at `nice` 4 on one shared core.
+
+Pauses without that limit failed two of five such slowed runs: one gave no result in 170 s, and in one a flood's connection broke. At `nice` 9 they did reach ten times, but that client could overload no member, which the test rightly refuses.

@@ -40,6 +40,8 @@ const SERVED: u64 = 100_000;
 const POOL: usize = 300_000;
 /// How long a member that is being slowed down runs between its pauses.
 const RUNNING: Duration = Duration::from_millis(25);
+/// Well within the time after which a client takes its connection for dead.
+const LONGEST_PAUSE: Duration = Duration::from_millis(1_500);
 
 /// This many new transactions, signed side by side.
 async fn pool(stage: &Stage, count: usize) -> Vec<Transaction> {
@@ -99,14 +101,15 @@ fn confine(stage: &Stage) {
     }
 }
 
-fn signal(processes: &[Pid], signal: Signal) {
-    processes.iter().for_each(|&process| kill_process(process, signal).unwrap());
+fn signal(stage: &Stage, members: &[u8], signal: Signal) {
+    members.iter().for_each(|&it| kill_process(stage.pid(MemberId(it)), signal).unwrap());
 }
 
 /// One core may still be too much: the scheduler decides how fast a flood is refused, and its pool
 /// could all be confirmed before ten times that was offered. So while one that has been served is
-/// short of that, these groups of members are paused in turn, and a quorum runs for a fifth of the time.
-async fn slow_down(groups: &[Vec<Pid>], floods: &[Flood]) -> Infallible {
+/// short of that, these groups of members are paused in turn. Each pause lasts until the floods at the
+/// other members have caught up, or for [`LONGEST_PAUSE`]. Flood number i is at member i.
+async fn slow_down(stage: &Stage, groups: &[&[u8]], floods: &[Flood]) -> Infallible {
     let is_short = |flood: &Flood| {
         let tally = flood.tally();
         // Eleven, so that ten still holds after the next batch.
@@ -115,10 +118,18 @@ async fn slow_down(groups: &[Vec<Pid>], floods: &[Flood]) -> Infallible {
     let mut groups = groups.iter().cycle();
     loop {
         if floods.iter().any(is_short) {
-            let members = groups.next().unwrap();
-            signal(members, Signal::STOP);
+            let paused = groups.next().unwrap();
+            signal(stage, paused, Signal::STOP);
             sleep(4 * RUNNING).await;
-            signal(members, Signal::CONT);
+            let ends_by = Instant::now() + LONGEST_PAUSE;
+            while Instant::now() < ends_by
+                && (0..).zip(floods).any(|(at, flood)| !paused.contains(&at) && is_short(flood))
+            {
+                sleep(RUNNING).await;
+            }
+            signal(stage, paused, Signal::CONT);
+            let tallies = floods.iter().map(Flood::tally).map(|it| (it.confirmed, it.answered()));
+            eprintln!("confirmed and answered after a pause: {:?}", Vec::from_iter(tallies));
         }
         sleep(RUNNING).await;
     }
@@ -138,18 +149,17 @@ async fn overload(members: &[u8]) -> u64 {
         tally.confirmed >= SERVED && tally.answered() >= 10 * tally.confirmed
     };
     let is_done = || floods.iter().all(is_served);
-    let others @ [a, b, c] = [1, 2, 3].map(|member| stage.pid(MemberId(member)));
     // A member that is flooded must go on refusing during some of the pauses.
-    let groups = match members {
-        [_] => vec![others.to_vec()],
-        _ => vec![vec![a, b], vec![b, c], vec![c, a]],
+    let groups: &[&[u8]] = match members {
+        [_] => &[&[1, 2, 3]],
+        _ => &[&[1, 2], &[2, 3], &[3, 1]],
     };
     tokio::select! {
         () = serve_a_light_client(&stage, TARGET, "under overload", is_done) => {}
-        never = slow_down(&groups, &floods) => match never {},
+        never = slow_down(&stage, groups, &floods) => match never {},
     }
     let most_confirmed = floods.iter().map(|flood| flood.tally().confirmed).max().unwrap();
-    signal(&others, Signal::CONT);
+    signal(&stage, &[1, 2, 3], Signal::CONT);
     for tally in join_all(floods.into_iter().map(Flood::end)).await {
         eprintln!("in {:.1?}: {tally:?}", began.elapsed());
         assert!(tally.refused.contains_key(&Code::Overloaded));
