@@ -4,7 +4,10 @@ use std::{sync::Arc, time::Duration};
 
 use futures::{StreamExt, TryStreamExt, stream, stream::BoxStream};
 use larkspur_api::{Code, Refusal};
-use larkspur_base::{Batches, fallback::Fallback};
+use larkspur_base::{
+    Batches,
+    fetch::{AnyOf, Fetcher},
+};
 use larkspur_proof::{Batch, CertifiedHeader, Digest, Header, Height};
 use tokio::{sync::Semaphore, time::timeout};
 
@@ -20,11 +23,16 @@ const TIMEOUT: Duration = Duration::from_secs(10);
 pub struct Archives {
     pub(crate) all: Arc<[Archive]>,
     turns: Arc<Semaphore>,
+    fetcher: Fetcher,
 }
 
 impl FromIterator<Archive> for Archives {
     fn from_iter<T: IntoIterator<Item = Archive>>(archives: T) -> Self {
-        Self { all: Arc::from_iter(archives), turns: Semaphore::new(READS_AT_ONCE).into() }
+        Self {
+            all: Arc::from_iter(archives),
+            turns: Semaphore::new(READS_AT_ONCE).into(),
+            fetcher: Fetcher::default(),
+        }
     }
 }
 
@@ -34,31 +42,42 @@ impl Archives {
         self.all.is_empty()
     }
 
-    /// A store that asks `first`, and then each archive.
-    pub fn behind(&self, first: Arc<dyn Batches>) -> Arc<dyn Batches> {
-        let archives = self.all.iter().map(|it| Arc::new(Certified(it.clone())) as _);
-        let stores = [first].into_iter().chain(archives).rev();
-        stores.reduce(|later, store| Arc::new(Fallback(store, later))).expect("there is a first")
+    /// A store that asks the `ledger`, and then each archive.
+    pub fn behind(&self, ledger: Arc<dyn Batches>) -> Arc<dyn Batches> {
+        let mut stores = self.batches(None);
+        stores.1.insert(0, ("the ledger".into(), ledger));
+        Arc::new(stores)
     }
 
-    /// For a client: what the first archive that has it gives. It fails with `pruned` if all say that
-    /// they lack it.
+    /// A store that asks each archive. One may hold the losing side of a fork, so each batch must have
+    /// the digest that `settling` lists for it, if any.
+    pub fn batches(&self, settling: Option<Arc<SettlingRound>>) -> AnyOf {
+        AnyOf(self.fetcher.clone(), self.each(|it| Arc::new(Certified(it, settling.clone())) as _))
+    }
+
+    /// With names that clients may see, which a location is not.
+    fn each<T>(&self, make: impl Fn(Archive) -> T) -> Vec<(String, T)> {
+        let numbered = self.all.iter().cloned().enumerate();
+        numbered.map(|(number, it)| (format!("archive {number}"), make(it))).collect()
+    }
+
+    /// For a client: what any archive gives. It fails with `pruned` if all say that they lack it.
     pub async fn read<T, F: Future<Output = Result<T, Error>>>(
         &self,
         read: impl Fn(Archive) -> F,
     ) -> Result<T, Refusal> {
         let _turn = timeout(TIMEOUT, self.turns.acquire()).await.map_err(|_| Code::Overloaded)?;
-        let mut code = Code::Pruned;
-        for archive in &*self.all {
-            match timeout(TIMEOUT, read(archive.clone())).await {
-                Ok(Ok(found)) => return Ok(found),
-                Ok(Err(Error { fault: Fault::Missing, .. })) => continue,
-                Ok(Err(error)) => tracing::warn!(%error, "cannot read an object for a client"),
-                Err(_) => tracing::warn!("an archive does not answer"),
+        let calls = self.each(|archive| answer(archive.clone(), read(archive)));
+        match self.fetcher.first(calls, TIMEOUT).await {
+            Ok((_, found)) => Ok(found),
+            Err(all) if all.0.iter().all(|it| it.1.code == Code::Pruned) => {
+                Err(Code::Pruned.into())
             }
-            code = Code::Internal;
+            Err(refusals) => {
+                tracing::debug!(%refusals, "no archive gives an object");
+                Err(Code::Internal.into())
+            }
         }
-        Err(code.into())
     }
 
     /// [`Self::read`]s the batch at `height` whose header has this digest.
@@ -101,6 +120,35 @@ impl Archives {
     }
 }
 
+/// An archive without a head may be a volume that is not mounted, so it cannot say `pruned`.
+async fn answer<T>(
+    archive: Archive,
+    read: impl Future<Output = Result<T, Error>>,
+) -> Result<T, Refusal> {
+    match read.await {
+        Ok(found) => Ok(found),
+        Err(Error { fault: Fault::Missing, .. }) => {
+            let has_head = archive.has(Object::Head).await.map_err(Error::of_source)?;
+            Err(if has_head { Code::Pruned } else { Code::NotFound }.into())
+        }
+        Err(error @ Error { fault: Fault::Unavailable(_), .. }) => Err(error.of_source()),
+        Err(error) => {
+            tracing::warn!(%error, "cannot read an object for a client");
+            Err(error.into())
+        }
+    }
+}
+
+impl Error {
+    /// As one source's answer to a fetch, in which an outage must not look like a loss.
+    pub fn of_source(self) -> Refusal {
+        match self.fault {
+            Fault::Unavailable(_) => Refusal { code: Code::Unreachable, ..self.into() },
+            _ => self.into(),
+        }
+    }
+}
+
 pub(crate) fn require_digest(header: &Header, settled: Digest) -> Result<(), Error> {
     if header.digest() == settled {
         return Ok(());
@@ -110,14 +158,16 @@ pub(crate) fn require_digest(header: &Header, settled: Digest) -> Result<(), Err
 }
 
 /// Checks certificates though its caller does too, or an archive with false ones would hide the next.
-struct Certified(Archive);
+struct Certified(Archive, Option<Arc<SettlingRound>>);
 
 impl Batches for Certified {
     fn read(&self, from: Height, count: u32) -> BoxStream<'static, Result<Batch, Refusal>> {
-        let archive = self.0.clone();
+        let (archive, settling) = (self.0.clone(), self.1.clone());
         let verify = move |batch: Batch| {
             let (archive, certified) = (archive.clone(), batch.certified.clone());
+            let settled = settling.as_ref().and_then(|it| it.digest_at(certified.header.height));
             async move {
+                settled.map_or(Ok(()), |digest| require_digest(&certified.header, digest))?;
                 archive.learn_committee(certified.header.epoch).await?;
                 let object = Object::Headers(Chunk::of(certified.header.height));
                 let verified =
@@ -125,6 +175,6 @@ impl Batches for Certified {
                 verified.map(|()| batch).map_err(Fault::foreign).about(object)
             }
         };
-        self.0.batches(from, count).and_then(verify).err_into().boxed()
+        self.0.batches(from, count).and_then(verify).map_err(Error::of_source).boxed()
     }
 }

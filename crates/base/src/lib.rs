@@ -3,7 +3,9 @@
 //!
 //! `docs/spec/ledger.md` numbers the rules that the comments cite.
 
-pub mod fallback;
+pub mod fetch;
+pub mod handover;
+pub mod peers;
 pub mod refetch;
 
 use std::{convert::Infallible, path::Path, sync::Arc, time::Duration};

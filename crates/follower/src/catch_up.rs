@@ -7,8 +7,8 @@ use futures::{
     stream::{self, BoxStream},
 };
 use larkspur_api::{Code, Refusal};
-use larkspur_archive::{Archive, Chunk, Fault, Object};
-use larkspur_base::Batches;
+use larkspur_archive::{Archive, Chunk, Error, Fault, Object};
+use larkspur_base::fetch::Run;
 use larkspur_proof::{Batch, ClosingProof, Committee, Height, Round};
 use tokio::{
     task::spawn_blocking,
@@ -28,18 +28,34 @@ const STALL: Duration = Duration::from_secs(10);
 /// The pause between two warnings of one stall.
 const WARNING_PAUSE: Duration = Duration::from_secs(60);
 
-/// The archive's batches from `from` on, verified, up to the first that it lacks or has wrong.
-pub fn batches(
-    shared: &Shared,
+/// The archive's batches from `from` on, verified, up to the first that it lacks or has wrong. They
+/// also end if the archive is silent while the upstream has the next.
+pub fn batches<'a>(
+    shared: &'a Shared,
     archive: &Archive,
     from: Height,
-) -> impl Stream<Item = Batch> + use<> {
-    let read =
-        archived(shared, archive, from, u32::MAX).inspect_err(|refusal| match refusal.code {
+) -> impl Stream<Item = Batch> + use<'a> {
+    let next = move |(mut run, height): (Run, Height)| async move {
+        let read = tokio::select! {
+            read = run.next() => read?,
+            () = until_upstream_has(shared, height) => Err(Code::Unreachable.into()),
+        };
+        let batch = read.inspect_err(|refusal| match refusal.code {
             Code::NotFound => tracing::info!(%refusal, "the archive has no more"),
             _ => tracing::warn!(%refusal, "cannot read the archive, and turns to the upstream"),
         });
-    read.scan((), |(), batch| future::ready(batch.ok()))
+        Some((batch.ok()?, (run, height.next())))
+    };
+    stream::unfold((archived(shared, archive, from, u32::MAX), from), next).boxed()
+}
+
+async fn until_upstream_has(shared: &Shared, height: Height) {
+    loop {
+        sleep(shared.config.poll_interval * SILENT_POLLS).await;
+        if supply::upstream_has(shared, height).await {
+            return;
+        }
+    }
 }
 
 /// Resolves if, after a while, an archive has the next batch, and warns until then. Drop it when the
@@ -169,7 +185,7 @@ pub async fn until_archive_answers(shared: &Shared) {
 }
 
 /// `None` if the store failed, and `Some(None)` if the object is at fault.
-fn unless_unavailable<T>(read: Result<T, larkspur_archive::Error>) -> Option<Option<T>> {
+fn unless_unavailable<T>(read: Result<T, Error>) -> Option<Option<T>> {
     match read {
         Err(error) if matches!(error.fault, Fault::Unavailable(_)) => None,
         read => Some(read.ok()),
@@ -183,7 +199,8 @@ pub fn archived(
     from: Height,
     count: u32,
 ) -> BoxStream<'static, Result<Batch, Refusal>> {
-    verified(shared, archive.read(from, count), Some(archive.clone()))
+    let batches = archive.batches(from, count).map_err(Error::of_source);
+    verified(shared, batches.boxed(), Some(archive.clone()))
 }
 
 /// Checks the certificates of `batches`. `archive` supplies the closing proofs of earlier epochs.
@@ -199,7 +216,9 @@ pub fn verified(
         async move {
             if let Some(archive) = archive {
                 for epoch in client.committees().newest().epoch()..batch.header().epoch {
-                    client.learn(archive.closing_proof(epoch).await?).await?;
+                    client
+                        .learn(archive.closing_proof(epoch).await.map_err(Error::of_source)?)
+                        .await?;
                 }
             }
             if let Some(proof) = ClosingProof::of(&batch) {

@@ -47,6 +47,16 @@ pub fn router(shared: &Arc<Shared>) -> Router {
         .layer(CorsLayer::permissive().max_age(Duration::from_secs(3_600)))
 }
 
+/// Takes closing proofs from members. They call the port that is in the ledger's place.
+pub fn handover_router<S: Clone + Send + Sync + 'static>(shared: &Shared) -> Router<S> {
+    let (known, learner) = (shared.client.clone(), shared.client.clone());
+    let learn = move |proof| {
+        let client = learner.clone();
+        async move { client.learn(proof).await }
+    };
+    larkspur_base::handover::router(move || known.committees(), learn)
+}
+
 /// Health checks and metrics, which both ports serve.
 pub fn admin_router(shared: &Arc<Shared>) -> Router {
     Router::new()

@@ -95,9 +95,9 @@ impl Follower {
     pub async fn run(self, listener: TcpListener) -> Result<Infallible, Error> {
         let Self { shared, writer, ids, validator, server } = self;
         let serve = server.serve(listener, http::router(&shared), future::pending());
-        let ask_sources = |from, _| chain::batches_for_repair(&shared, from);
-        let (known, batches) = (|| shared.known(), shared.batches.clone());
-        let repair = refetch::run(known, batches, writer.repairer(), ask_sources);
+        let anyone = Arc::new(archiving::supply::Anyone(shared.clone()));
+        let no_links = |_, _| futures::stream::empty();
+        let repair = refetch::run(|| shared.known(), anyone, writer.repairer(), no_links);
         let mut tasks = vec![
             shared.watch_sources().boxed(),
             repair.map(Ok).boxed(),

@@ -155,7 +155,7 @@ impl Shared {
     }
 
     /// By bisection, as an empty batch has no position to look up. `None` if it is not kept.
-    fn first_batch_of(&self, round: Round) -> Result<Option<Batch>, Error> {
+    pub(crate) fn first_batch_of(&self, round: Round) -> Result<Option<Batch>, Error> {
         let Some(kept) = self.reader.heights() else { return Ok(None) };
         let (mut low, mut high) = (kept.start().0, kept.end().0);
         while low < high {

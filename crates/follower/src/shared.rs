@@ -10,7 +10,7 @@ use std::{
 
 use larkspur_api::{server::Feeds, uptime::Uptime};
 use larkspur_archive::PruningGate;
-use larkspur_base::{Backend, Base, BaseLedger, Batches, Node};
+use larkspur_base::{Backend, Base, BaseLedger, Batches, Node, fetch::Fetcher};
 use larkspur_client::{Certificates, Client, Source};
 use larkspur_logserver::log::Log;
 use larkspur_proof::{Claim, Committees, FinalRound, Header};
@@ -34,6 +34,7 @@ pub struct Shared {
     pub certificates: Certificates,
     pub ledger: Arc<dyn BaseLedger>,
     pub batches: Arc<dyn Batches>,
+    pub fetcher: Fetcher,
     /// The ledger keeps every settled header, and so stands in for what has been pruned here.
     pub archive: Source,
     pub sources: RwLock<Arc<Sources>>,
@@ -99,6 +100,7 @@ impl Shared {
             certificates,
             ledger,
             batches,
+            fetcher: Fetcher::default(),
             archive: Source::ledger(committee)?,
             sources: RwLock::new(Arc::new(Sources::new(&config.upstream, &newest))),
             saved_epoch: Mutex::new(newest.epoch()),

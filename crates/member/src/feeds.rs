@@ -2,21 +2,17 @@
 //! where its links cannot help: in standby, and for an epoch whose members may all have left.
 
 use std::{
-    collections::BTreeSet,
     sync::Arc,
     time::{Duration, SystemTime},
 };
 
 use futures::{
-    StreamExt, TryFutureExt, TryStreamExt,
-    future::{join_all, ready},
+    StreamExt, TryFutureExt,
+    future::join_all,
     stream::{self, BoxStream},
 };
-use larkspur_api::{
-    Code, MAX_MESSAGE_BYTES, Refusal, STANDBY_HEADER,
-    v1::{FollowRequest, follow_request, follow_response::Item, member_client::MemberClient},
-};
-use larkspur_base::{BaseLedger, Batches};
+use larkspur_api::{Code, Refusal};
+use larkspur_base::{BaseLedger, Batches, peers};
 use larkspur_proof::{Batch, Committees, Header, Height, codec::Codec};
 use larkspur_protocol::{Authenticator, Verified, Verifier};
 use parking_lot::Mutex;
@@ -25,8 +21,6 @@ use tokio::{
     task::spawn_blocking,
     time::{Instant, timeout},
 };
-
-use crate::epochs::dial;
 
 /// How many batches are decoded and verified at once.
 const CHECKS_AT_ONCE: usize = 16;
@@ -97,12 +91,9 @@ impl Feeds {
         stream::unfold(reading, async |mut it| Some((it.next_batch().await?, it))).boxed()
     }
 
-    /// The ledger, the newest members, and those of the epoch of `height`. The last is tried first.
+    /// The ledger, and the members that may hold `height`. The last is tried first.
     fn sources(&self, height: Height) -> Vec<Source> {
-        let closings = self.known.closings_from(0);
-        let own = &self.known.all()[closings.partition_point(|it| it.header().height < height)];
-        let members = [own, self.known.newest()].into_iter().flat_map(|it| &it.file().members);
-        let urls = BTreeSet::from_iter(members.map(|member| member.url.clone()));
+        let urls = peers::holders(&self.known, height);
         let mut sources = Vec::from_iter(urls.into_iter().map(Source::Member));
         sources.shuffle(&mut rand::rng());
         // If one member has pruned a batch, so have most.
@@ -117,18 +108,8 @@ impl Feeds {
         let Source::Member(url) = source.clone() else {
             return self.verified(self.ledger.read(from.unwrap_or_default(), count), Ok);
         };
-        let call = async move {
-            let from = from.map(|height| follow_request::From::Height(height.0));
-            let mut request = tonic::Request::new(FollowRequest::of(from, false));
-            request.metadata_mut().insert(STANDBY_HEADER, 1.into());
-            let member = MemberClient::new(dial(url).await?);
-            let feed = member.max_decoding_message_size(MAX_MESSAGE_BYTES).follow(request).await?;
-            Ok(feed.into_inner().map_err(Refusal::from))
-        };
-        let encoded = call.try_flatten_stream().try_filter_map(|response| match response.item {
-            Some(Item::Batch(bytes)) => ready(Ok(Some(bytes))),
-            _ => ready(Ok(None)),
-        });
+        let encoded =
+            peers::dial(url).and_then(move |it| peers::feed(it, from)).try_flatten_stream();
         self.verified(encoded.take(count as usize).boxed(), Batch::from_bytes)
     }
 

@@ -9,6 +9,7 @@ mod engine;
 mod epochs;
 mod feeds;
 pub mod gateway;
+mod handover;
 mod hold;
 mod informed;
 mod input;

@@ -7,7 +7,6 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use axum::Router;
 use larkspur_api::{
     Code, Refusal,
     server::Connection,
@@ -67,8 +66,14 @@ impl Plans {
         let admin =
             OperatorServer::new(Service(self.clone())).max_decoding_message_size(MAX_REQUEST_BYTES);
         let epochs = self.epochs.clone();
+        let (known, learner) = (epochs.clone(), epochs.clone());
+        let learn = move |proof| {
+            let epochs = learner.clone();
+            tokio::task::spawn_blocking(move || epochs.learn(&proof))
+        };
         Routes {
-            public: Router::new().route_service(&path(PlansServer::<Service>::NAME), public),
+            public: larkspur_base::handover::router(move || (*known.known()).clone(), learn)
+                .route_service(&path(PlansServer::<Service>::NAME), public),
             admin: larkspur_api::server::epochs::router(move || epochs.known())
                 .route_service(&path(OperatorServer::<Service>::NAME), admin),
             shutter: None,

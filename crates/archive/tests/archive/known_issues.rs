@@ -13,8 +13,7 @@ use crate::stage::{Chain, Stage};
 
 /// In simulated time. Even an idle log grows by a batch a second.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "every read waits for the archive that hangs")]
-async fn known_issue_an_archive_that_hangs_hides_the_next() {
+async fn an_archive_that_hangs_does_not_hide_the_next() {
     let chain = Chain::of(32);
     let config =
         ThrottleConfig { wait_get_per_call: Duration::from_hours(1), ..Default::default() };

@@ -16,8 +16,7 @@ use crate::stage::{Stage, committee_of, until};
 pub const PATIENCE: Duration = Duration::from_secs(15);
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "it does not learn its epoch from its peers")]
-async fn known_issue_once_the_founders_have_left_a_wiped_member_needs_the_ledger() {
+async fn once_the_founders_have_left_a_wiped_member_needs_no_ledger() {
     let mut stage = Stage::start(Options { replacements: 1, ..committee_of(4) }).await;
     stage.cluster.apply(Action::Replace, Target::All).await.unwrap();
     stage.cluster.switch_off_leavers().await.unwrap();

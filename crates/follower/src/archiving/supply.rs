@@ -1,90 +1,202 @@
-//! Batches that are not in the follower's log, from whoever has them.
+//! Batches that the follower's log lacks, or has damaged, from whoever has them.
 
-use std::{future::ready, time::Duration};
+use std::{
+    collections::BTreeSet,
+    hash::{BuildHasher, RandomState},
+    sync::Arc,
+    time::Duration,
+};
 
-use futures::{Stream, StreamExt, future::join_all};
-use larkspur_api::{Code, Refusal};
-use larkspur_proof::{Batch, Height};
-use tokio::time::timeout;
+use futures::{StreamExt, TryFutureExt, TryStreamExt};
+use larkspur_api::{
+    Code, Refusal,
+    v1::{HeaderRequest, forensics_client::ForensicsClient},
+};
+use larkspur_base::{
+    Batches,
+    fetch::{Refusals, Run},
+    peers,
+};
+use larkspur_proof::{Batch, CertifiedHeader, Digest, Height, codec::Codec};
+use tokio::{task::spawn_blocking, time::timeout};
 
-use crate::{catch_up, chain, shared::Shared};
+use crate::{catch_up, config::Upstream, shared::Shared};
 
-/// How long the ledger or a source has for each batch.
+/// How long a source has for each batch. An archive has its own timeouts, which go by size.
 const BATCH_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long a member, a follower or an archive has for one header.
+const HEADER_TIMEOUT: Duration = Duration::from_secs(5);
+
+const LEDGER: &str = "the ledger";
+const ARCHIVES: [&str; 2] = ["--archive", "--read-archive"];
 
 /// Nobody gave a batch.
 #[derive(Debug, thiserror::Error)]
-#[error("nobody supplies height {height}: no source, no archive, and not the ledger ({ledger})")]
+#[error("nobody supplies height {height}: {refusals}")]
 pub struct Unsupplied {
     height: Height,
-    ledger: Refusal,
-    /// The ledger answered, and most sources said that they have pruned it.
+    refusals: Refusals,
+    /// The ledger and the archives answered, and most sources said that they have pruned it.
     pub is_lasting: bool,
     /// The same, but a follower is in the ledger's place, and said that it is behind.
     pub awaits_follower: bool,
 }
 
-/// Exactly `count` verified batches from `from` on. The ledger is asked first, as it has no losing
-/// side of a fork.
+impl Unsupplied {
+    fn new(shared: &Shared, height: Height, refusals: Refusals) -> Self {
+        let said = |name: &str, codes: &[Code]| {
+            refusals.code_of(name).is_some_and(|code| codes.contains(&code))
+        };
+        let urls = &shared.sources.read().urls;
+        let pruned = urls.iter().filter(|url| said(url, &[Code::Pruned])).count();
+        let is_gone = (urls.is_empty() || pruned * 2 > urls.len())
+            && !ARCHIVES.iter().any(|name| said(name, &[Code::Unreachable]));
+        let is_lasting =
+            is_gone && said(LEDGER, &[Code::Pruned, Code::NotFound, Code::Internal, Code::BadData]);
+        let awaits_follower = is_gone
+            && shared.config.committee.file().ledger.contract().is_some()
+            && said(LEDGER, &[Code::CatchingUp, Code::Stalled]);
+        Self { height, refusals, is_lasting, awaits_follower }
+    }
+}
+
+/// Exactly `count` verified batches from `from` on. A certificate does not show that a batch is of
+/// this chain, as retired keys may leak. So a source whose batch leads elsewhere is left out.
 pub async fn batches(
     shared: &Shared,
     from: Height,
     count: usize,
 ) -> Result<Vec<Batch>, Unsupplied> {
-    let mut found = Vec::new();
+    let (mut found, mut excluded) = (Vec::new(), BTreeSet::new());
     while found.len() < count {
-        found.extend(some(shared, from.plus(found.len() as u64), count - found.len()).await?);
+        let (next, rest) = (from.plus(found.len() as u64), count - found.len());
+        let (name, mut run) = run(shared, next, rest as u32, |it| !excluded.contains(it)).await?;
+        while let Some(Ok(batch)) = run.next().await
+            && batch.header().height == from.plus(found.len() as u64)
+        {
+            found.push((name.clone(), batch));
+        }
+        if found.len() == count
+            && let Some(stray) = stray_source(shared, &found).await
+        {
+            excluded.insert(stray);
+            found.clear();
+        }
     }
-    Ok(found)
+    Ok(found.into_iter().map(|(_, batch)| batch).collect())
 }
 
-/// At least one batch from `from` on, and at most `count`.
-async fn some(shared: &Shared, from: Height, count: usize) -> Result<Vec<Batch>, Unsupplied> {
-    let of_ledger = catch_up::verified(shared, shared.batches.read(from, count as u32), None);
-    let ledger = match prefix(of_ledger).await {
-        Ok(batches) => return Ok(batches),
-        Err(refusal) => refusal,
+/// The source of the last batch that is not its successor's parent. The ledger has no losing side of
+/// a fork, so it is never that.
+async fn stray_source(shared: &Shared, found: &[(String, Batch)]) -> Option<String> {
+    let (name, last) = found.last()?;
+    let mut expected = match name.as_str() {
+        LEDGER => None,
+        _ => parent_of(shared, last.header().height.next()).await,
     };
-    // A feed waits for a batch that nobody has, so first ask who has its header.
-    let (sources, known) = (shared.sources.read().all(), shared.known());
-    let headers = join_all(sources.iter().map(|it| it.certified_in(from, &known))).await;
-    if headers.iter().flatten().any(|it| it.header.height == from)
-        && let Ok(batches) =
-            prefix(chain::batches_of_sources(shared, from).take(count).map(Ok)).await
-    {
-        return Ok(batches);
+    for (name, batch) in found.iter().rev() {
+        if name != LEDGER && expected.is_some_and(|it| it != batch.header().digest()) {
+            return Some(name.clone());
+        }
+        expected = Some(batch.header().parent);
     }
+    None
+}
+
+/// By the follower's log, or else by its archive.
+async fn parent_of(shared: &Shared, height: Height) -> Option<Digest> {
+    let log = shared.reader.clone();
+    if let Ok(Ok(Some(own))) = spawn_blocking(move || log.header(height)).await {
+        return Some(own.parent);
+    }
+    let archived = timeout(HEADER_TIMEOUT, shared.config.archive.as_ref()?.header(height)).await;
+    Some(archived.ok()?.ok()?.header.parent)
+}
+
+/// Whether the follower's feed could give this batch.
+pub async fn upstream_has(shared: &Shared, height: Height) -> bool {
+    let sources = shared.sources.read().clone();
+    let is_upstream = |name: &str| name == LEDGER || sources.urls.iter().any(|url| url == name);
+    run(shared, height, 1, is_upstream).await.is_ok()
+}
+
+/// At most `count` verified batches, from the first source that has the one at `from`.
+pub async fn run(
+    shared: &Shared,
+    from: Height,
+    count: u32,
+    may_ask: impl Fn(&str) -> bool,
+) -> Result<(String, Run), Unsupplied> {
+    let mut runs = runs(shared, from, count);
+    runs.retain(|run| may_ask(&run.0));
+    let found = shared.fetcher.run(runs, from, Duration::MAX).await;
+    found.map_err(|refusals| Unsupplied::new(shared, from, refusals))
+}
+
+/// The ledger, the upstream's servers, the archives, and then any other members, such as leavers.
+fn runs(shared: &Shared, from: Height, count: u32) -> Vec<(String, Run)> {
+    let (config, mut upstream) = (&shared.config, shared.sources.read().urls.clone());
+    let mut others = Vec::from_iter(peers::holders(&shared.known(), from));
+    others.retain(|url| config.upstream != Upstream::Ledger && !upstream.contains(url));
+    // In a random order, so that a faulty one can only delay a repair.
+    let order = RandomState::new();
+    for urls in [&mut upstream, &mut others] {
+        urls.sort_by_key(|url| order.hash_one(url));
+    }
+
+    let verified = |run| catch_up::verified(shared, timed(run), None);
+    let of_peer = |url: String| (url.clone(), verified(peer_run(url, from, count)));
+    let mut runs = vec![(LEDGER.to_owned(), verified(shared.batches.read(from, count)))];
+    runs.extend(upstream.into_iter().map(of_peer));
     // Damage to one batch of its own archive's chunk leaves the others readable.
-    for archive in [&shared.config.archive, &shared.config.read_archive] {
-        let Some(archive) = archive else { continue };
-        let read = catch_up::archived(shared, archive, from, count as u32);
-        let batches: Vec<_> = read.scan((), |(), it| ready(it.ok())).collect().await;
-        if !batches.is_empty() {
-            return Ok(batches);
-        }
+    for (name, archive) in ARCHIVES.into_iter().zip([&config.archive, &config.read_archive]) {
+        let run = archive.as_ref().map(|it| catch_up::archived(shared, it, from, count));
+        runs.extend(run.map(|run| (name.to_owned(), run)));
     }
-    let pruned = headers.iter().filter(|it| matches!(it, Err(it) if it.code == Code::Pruned));
-    let is_pruned = sources.is_empty() || pruned.count() * 2 > sources.len();
-    let lacks_it = [Code::Pruned, Code::NotFound, Code::Internal, Code::BadData];
-    let is_lasting = is_pruned && lacks_it.contains(&ledger.code);
-    let awaits_follower = is_pruned
-        && shared.config.committee.file().ledger.contract().is_some()
-        && [Code::CatchingUp, Code::Stalled].contains(&ledger.code);
-    Err(Unsupplied { height: from, ledger, is_lasting, awaits_follower })
+    runs.extend(others.into_iter().map(of_peer));
+    runs
 }
 
-/// The batches before the first failure, or that failure if there are none.
-async fn prefix(
-    batches: impl Stream<Item = Result<Batch, Refusal>>,
-) -> Result<Vec<Batch>, Refusal> {
-    let (mut batches, mut found) = (std::pin::pin!(batches), Vec::new());
-    let refusal = loop {
-        match timeout(BATCH_TIMEOUT, batches.next()).await {
-            Ok(Some(Ok(batch))) => found.push(batch),
-            Ok(Some(Err(refusal))) => break refusal,
-            Ok(None) => break Code::NotFound.into(),
-            Err(_) => break Code::Unreachable.into(),
+fn peer_run(url: String, from: Height, count: u32) -> Run {
+    let feed = async move {
+        let peer = peers::dial(url).await?;
+        // A feed waits for a batch that the peer does not have yet, so first ask for its header.
+        let mut forensics = ForensicsClient::new(peer.clone());
+        let header = forensics.header(HeaderRequest { height: from.0, with_checkpoint: false });
+        let header = timeout(HEADER_TIMEOUT, header).await.map_err(|_| Code::Unreachable)??;
+        if CertifiedHeader::from_bytes(header.into_inner().certified_header)?.header.height != from
+        {
+            return Err(Code::NotFound.into());
         }
+        peers::feed(peer, Some(from)).await
     };
-    if found.is_empty() { Err(refusal) } else { Ok(found) }
+    let decode = |bytes| async {
+        Ok(spawn_blocking(|| Batch::from_bytes(bytes)).await.map_err(|_| Code::ShuttingDown)??)
+    };
+    feed.try_flatten_stream().take(count as usize).and_then(decode).boxed()
+}
+
+/// Ends a run with a failure at the first batch that is late.
+fn timed(run: Run) -> Run {
+    let next = async |mut run: Run| {
+        let batch = timeout(BATCH_TIMEOUT, run.try_next()).await.map_err(|_| Code::Unreachable)?;
+        Ok(batch?.map(|batch| (batch, run)))
+    };
+    futures::stream::try_unfold(run, next).boxed()
+}
+
+/// Every source as one, for the repair of the log.
+pub struct Anyone(pub Arc<Shared>);
+
+impl Batches for Anyone {
+    fn read(&self, from: Height, count: u32) -> Run {
+        let shared = self.0.clone();
+        let run = async move {
+            match run(&shared, from, count, |_| true).await {
+                Ok((_, run)) => Ok(run),
+                Err(failure) => Err(Refusal::new(Code::NotFound, failure.refusals.to_string())),
+            }
+        };
+        run.try_flatten_stream().boxed()
+    }
 }

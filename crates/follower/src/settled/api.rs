@@ -55,6 +55,7 @@ pub(super) fn router(settled: &Arc<Settled>) -> Router {
         .route("/v1/absences", post(async || read_only()))
         .route("/v1/openapi.json", get(([(CONTENT_TYPE, "application/json")], document)))
         .merge(epochs::router(move || known.committees()))
+        .merge(crate::http::handover_router(&settled.shared))
         .with_state(settled.clone())
         .merge(health_and_reflection(ledger_server::SERVICE_NAME, move || {
             !health.alarms.cast_doubt()
@@ -95,7 +96,12 @@ impl SettledLog for Settled {
         connection: &Connection,
         key: Key,
     ) -> Result<Inclusion, Refusal> {
-        self.find_or_deny(|| self.inclusion(connection, key)).await
+        match self.find_or_deny(|| self.inclusion(connection, key)).await {
+            Err(behind) if behind.code == Code::CatchingUp => {
+                self.forced_in_unchecked_round(key).await?.ok_or(behind)
+            }
+            answer => answer,
+        }
     }
 
     async fn header_paths(

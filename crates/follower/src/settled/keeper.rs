@@ -150,7 +150,7 @@ impl Settled {
 }
 
 impl Shared {
-    fn oldest_segment(&self) -> Result<Round, Error> {
+    pub(super) fn oldest_segment(&self) -> Result<Round, Error> {
         let oldest = self.reader.heights().map(|kept| self.reader.header(*kept.start()));
         Ok(oldest.transpose()?.flatten().map_or(Round(0), |header| header.round()))
     }
@@ -177,7 +177,7 @@ impl Shared {
     }
 
     /// `history` with the log's headers up to `last`, and their digests. `None` if any is pruned.
-    fn extend(
+    pub(super) fn extend(
         &self,
         mut history: History,
         last: Height,

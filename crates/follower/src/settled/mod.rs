@@ -14,7 +14,9 @@ mod feeds;
 mod freshness;
 mod keeper;
 mod proofs;
+mod rebuild;
 mod rounds;
+mod unchecked;
 
 use std::{convert::Infallible, sync::Arc};
 
@@ -24,7 +26,10 @@ use larkspur_archive::{Access, Archive, Archives, Location};
 use larkspur_logserver::Host;
 use larkspur_proof::{FinalRound, Height, RoundHeader};
 use parking_lot::Mutex;
-use tokio::{net::TcpListener, sync::watch};
+use tokio::{
+    net::TcpListener,
+    sync::{Semaphore, watch},
+};
 
 use self::{freshness::Freshness, rounds::Rounds};
 use crate::{error::Error, shared::Shared};
@@ -38,6 +43,7 @@ struct Settled {
     freshness: watch::Sender<Freshness>,
     /// The log's oldest height when it was last read, and the expiry from which no earlier batch has an id.
     indexed_from_ms: Mutex<(Height, u64)>,
+    unchecked_reads: Semaphore,
 }
 
 /// The last round that has been checked and stored. The log reaches the last batch that it settles.
@@ -59,10 +65,18 @@ pub async fn run(
     let directory = Location::Directory(config.data.join("settled"));
     let own = Archive::new(directory.open(Access::Write, |_| None)?, config.committee.clone());
     let archives: Archives = config.archive.iter().chain(&config.read_archive).cloned().collect();
-    let rounds = Rounds::new(own, archives.clone());
+    let mut rounds = Rounds::new(own, archives.clone());
+    rounds.rebuilder = Some(rebuild::Rebuilder::new(shared.clone()));
     let (newest, freshness, indexed_from_ms) = Default::default();
-    let settled =
-        Arc::new(Settled { shared, rounds, archives, newest, freshness, indexed_from_ms });
+    let settled = Arc::new(Settled {
+        shared,
+        rounds,
+        archives,
+        newest,
+        freshness,
+        indexed_from_ms,
+        unchecked_reads: Semaphore::new(unchecked::READS_AT_ONCE),
+    });
     let serve = server.serve(listener, api::router(&settled), future::pending());
     tokio::select! {
         failed = settled.shared.alarms.restarting(|| settled.keep_rounds()) => failed,

@@ -167,7 +167,7 @@ impl Settled {
     }
 }
 
-fn in_inbox(Inbox { round, entries }: &Inbox, entry: u32) -> Option<Inclusion> {
+pub(super) fn in_inbox(Inbox { round, entries }: &Inbox, entry: u32) -> Option<Inclusion> {
     let id = *entries.transactions().get(entry as usize)?.id();
     let path = entries.tree().path(entry as usize);
     Some(Inclusion::SettledAhead(ForcedProof { round: round.clone(), id, entry, path }.into()))

@@ -4,11 +4,11 @@
 use std::{collections::VecDeque, sync::Arc};
 
 use larkspur_api::{Code, Refusal};
-use larkspur_archive::{Archive, Archives, SettlingRound};
+use larkspur_archive::{Archive, Archives, Fault, SettlingRound};
 use larkspur_proof::{Height, Round, RoundHeader, merkle::Suffix};
 use parking_lot::Mutex;
 
-use super::{first_where, unless_pruned};
+use super::{first_where, rebuild::Rebuilder, unless_pruned};
 use crate::error::Error;
 
 /// A round of twelve minutes takes about 3 MB, and its forced transactions up to 9 MB more.
@@ -24,9 +24,8 @@ pub struct Proving {
 
 pub struct Rounds {
     writer: Archive,
-    /// Apart from `archives`, so that one of those that hangs holds up nothing recent.
-    own: Archives,
     archives: Archives,
+    pub rebuilder: Option<Rebuilder>,
     rounds: Cache<Arc<Proving>, CACHED_ROUNDS>,
     headers: Cache<RoundHeader, CACHED_HEADERS>,
     /// A round whose digests are being read from an archive. That may take longer than a client waits.
@@ -36,8 +35,14 @@ pub struct Rounds {
 impl Rounds {
     pub fn new(own: Archive, archives: Archives) -> Self {
         let (rounds, headers) = (Cache(Mutex::default()), Cache(Mutex::default()));
-        let (writer, own) = (own.clone(), Archives::from_iter([own]));
-        Self { writer, own, archives, rounds, headers, listing: Default::default() }
+        Self {
+            writer: own,
+            rebuilder: None,
+            archives,
+            rounds,
+            headers,
+            listing: Default::default(),
+        }
     }
 
     /// A round that this follower has checked, unless its copy is pruned or damaged.
@@ -160,10 +165,20 @@ impl Rounds {
     /// Whoever gets an archive's round from here verifies it, as it does any other.
     async fn read(&self, number: Round) -> Result<SettlingRound, Refusal> {
         let read = |archive: Archive| async move { archive.unverified_round(number).await };
-        match self.own.read(|own| async move { own.private_round(number).await }).await {
-            Ok(round) => Ok(round),
-            Err(refusal) => unless_pruned(self.archives.read(read).await)?.ok_or(refusal),
-        }
+        let own = match self.writer.private_round(number).await {
+            Ok(round) => return Ok(round),
+            Err(error) => error,
+        };
+        let refusal = match self.archives.read(read).await {
+            Ok(round) => return Ok(round),
+            Err(refusal) if matches!(own.fault, Fault::Missing) => refusal,
+            Err(_) => Code::Internal.into(),
+        };
+        let Some(rebuilder) = &self.rebuilder else { return Err(refusal) };
+        let round = rebuilder.round(number).await?.ok_or(refusal)?;
+        tracing::warn!(error = %own, "a stored round is lost: writing it again");
+        self.keep(&round).await?;
+        Ok(round)
     }
 }
 

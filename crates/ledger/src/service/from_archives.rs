@@ -3,10 +3,7 @@
 
 use std::{future::pending, sync::Arc, time::Duration};
 
-use futures::{
-    StreamExt,
-    stream::{self, BoxStream},
-};
+use futures::{StreamExt, stream};
 use larkspur_api::{Code, Refusal};
 use larkspur_base::Batches;
 use larkspur_proof::{Batch, Height};
@@ -20,17 +17,10 @@ const PAUSES: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(30)];
 const BATCHES_IN_A_READ: u32 = 256;
 /// So many batches at most are written with one sync.
 const BATCHES_IN_A_WRITE: u8 = 16;
+/// Half of the reads that the archives allow at once, so that clients keep the rest.
+const REPAIRS_AT_ONCE: usize = 4;
 /// An archive that gives no batch for this long is asked afresh.
 const READ_TIMEOUT: Duration = Duration::from_secs(60);
-
-/// Stands before the archives, where members have the ledger.
-struct NoBatches;
-
-impl Batches for NoBatches {
-    fn read(&self, _: Height, _: u32) -> BoxStream<'static, Result<Batch, Refusal>> {
-        stream::empty().boxed()
-    }
-}
 
 impl Ledger {
     /// It never ends.
@@ -79,7 +69,13 @@ impl Ledger {
 
     async fn take_archived_batches(self: &Arc<Self>) -> Result<(), Refusal> {
         let from = self.tip.borrow().posted.height.next();
-        let batches = self.archives.behind(Arc::new(NoBatches)).read(from, BATCHES_IN_A_READ);
+        let open = self.tip.borrow().round().next();
+        let settling = self.archives.read(|it| async move { it.round(open).await }).await.ok();
+        // Those that this round settles go alone, as it has their digests.
+        let listed =
+            settling.as_ref().and_then(|it| it.header().settled_height.0.checked_sub(from.0));
+        let count = listed.map_or(u64::MAX, |it| it + 1).min(BATCHES_IN_A_READ.into());
+        let batches = self.archives.batches(settling.map(Arc::new)).read(from, count as u32);
         let mut reads = batches.ready_chunks(BATCHES_IN_A_WRITE.into());
         while let Some(reads) =
             timeout(READ_TIMEOUT, reads.next()).await.or(Err(Code::Unreachable))?
@@ -107,10 +103,8 @@ impl Ledger {
             sleep(pause).await;
             let mut below = Height(u64::MAX);
             while let Some((first, count)) = stores.wanted_below(below, BATCHES_IN_A_WRITE) {
-                for height in (0..count).rev().map(|it| first.plus(it.into())) {
-                    if let Err(refusal) = self.repair_from_archive(height).await {
-                        tracing::debug!(%height, %refusal, "no archive repairs a batch");
-                    }
+                if let Err(refusal) = self.repair_from_archive(first, count).await {
+                    tracing::debug!(%first, %refusal, "no archive repairs a batch");
                 }
                 below = first;
             }
@@ -119,13 +113,28 @@ impl Ledger {
         }
     }
 
-    async fn repair_from_archive(self: &Arc<Self>, height: Height) -> Result<(), Refusal> {
+    /// Reads them side by side, and writes all that came with one sync.
+    async fn repair_from_archive(
+        self: &Arc<Self>,
+        first: Height,
+        count: u8,
+    ) -> Result<(), Refusal> {
+        let read = |nth: u8| self.clone().verified_from_archive(first.plus(nth.into()));
+        let reads: Vec<_> =
+            stream::iter(0..count).map(read).buffered(REPAIRS_AT_ONCE).collect().await;
+        let failure = reads.iter().find_map(|it| it.as_ref().err().cloned());
+        let (batches, ledger) = (Vec::from_iter(reads.into_iter().flatten()), self.clone());
+        off_thread(move || Ok(ledger.batches.stores.repair(&batches)?)).await?;
+        failure.map_or(Ok(()), Err)
+    }
+
+    async fn verified_from_archive(self: Arc<Self>, height: Height) -> Result<Batch, Refusal> {
         let ledger = self.clone();
         let digest = off_thread(move || Ok(ledger.batches.header(height)?.digest())).await?;
-        let (batch, ledger) = (self.archives.batch(height, digest).await?, self.clone());
+        let batch = self.archives.batch(height, digest).await?;
         off_thread(move || {
-            ledger.verify(&batch.certified)?;
-            Ok(ledger.batches.stores.repair(&[batch])?)
+            self.verify(&batch.certified)?;
+            Ok(batch)
         })
         .await
     }

@@ -131,6 +131,11 @@ impl Member<'_> {
         })?);
         side.spawn(reload::apply((*settings).clone(), gateway.reloader()));
         side.spawn(plans.clone().watch());
+        side.spawn(crate::handover::run(
+            epochs.clone(),
+            config.ledger_url.clone(),
+            status.subscribe(),
+        ));
         side.spawn(epochs.clone().keep_up(ledger_url, self.quiet(), status.subscribe()));
         let writer = Arc::new(Mutex::new(writer));
         let submissions = Submissions { queue, received: Load::default() };

@@ -115,13 +115,11 @@ async fn known_issue_no_alert_covers_an_archive_that_a_watcher_writes() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "it asks only the newest committee")]
-async fn known_issue_the_scrub_never_asks_members_that_are_leaving() {
+async fn the_scrub_asks_members_that_are_leaving() {
     let (mut stage, chain, store) = with_a_lost_closing_batch().await;
     stage.stop();
     stage.serve(0..4, &chain);
     stage.start();
-    until_metric(&stage, "archive_unrepaired", 1).await;
     let repaired = eventually("a repair", async || store.peek(Object::Batches(Chunk(0))).await);
     timeout(PATIENCE, repaired).await.expect("it asks only the newest committee");
 }

@@ -65,8 +65,7 @@ impl Bucket {
 }
 
 #[tokio::test]
-#[should_panic(expected = "a store that cannot be reached is said to lack the batch")]
-async fn known_issue_a_404_that_is_not_about_the_object_counts_as_a_missing_object() {
+async fn a_gateways_404_is_not_called_pruned() {
     let (stage, mut chain) = Stage::new().await;
     let gateway = Router::new().fallback(async || (StatusCode::NOT_FOUND, "no route"));
     let archives = Archives::from_iter([archive_at(gateway, &stage).await]);
@@ -94,8 +93,7 @@ async fn known_issue_a_bucket_with_object_lock_takes_no_write() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "it waits for the archive, though members have the batch")]
-async fn known_issue_an_archive_that_hangs_holds_up_a_follower() {
+async fn an_archive_that_hangs_holds_up_no_follower() {
     let (mut stage, mut chain) = Stage::new().await;
     let hung = archive_at(Router::new().fallback(pending::<()>), &stage).await;
     (stage.config.read_archive, stage.config.begin) = (Some(hung), Begin::First);

@@ -34,8 +34,7 @@ async fn assert_repairs(client: &Client, held: &Preconfirmation, complaint: &str
 }
 
 #[tokio::test]
-#[should_panic(expected = "the round is never fetched again")]
-async fn known_issue_a_follower_never_repairs_a_stored_round() {
+async fn a_follower_repairs_a_stored_round() {
     let (mut stage, mut chain) = Stage::new().await;
     let (client, _) = stage.serve_settled().await;
     stage.config.begin = Begin::First;
@@ -58,8 +57,7 @@ async fn known_issue_a_follower_never_repairs_a_stored_round() {
 
 /// On Ethereum, the committee file names a follower in the ledger's place.
 #[tokio::test]
-#[should_panic(expected = "it asks only itself for the batch")]
-async fn known_issue_the_follower_in_the_ledgers_place_never_repairs_a_batch() {
+async fn the_follower_in_the_ledgers_place_repairs_a_batch() {
     let (mut stage, mut chain, _) = archiving().await;
     let (client, url) = stage.serve_settled().await;
     stage.start();

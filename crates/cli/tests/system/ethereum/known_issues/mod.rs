@@ -28,8 +28,7 @@ use crate::{
 
 /// A watcher posts the last batch of a committee that falls silent before the follower has that.
 #[tokio::test]
-#[should_panic(expected = "it gives no forced proof")]
-async fn known_issue_a_follower_one_batch_behind_a_silent_committee_gives_no_forced_proof() {
+async fn a_follower_one_batch_behind_a_silent_committee_gives_a_forced_proof() {
     let bare @ Bare { first, node, .. } = &Bare::deploy().await;
     let listen = async || TcpListener::bind("127.0.0.1:0").await.unwrap();
     let (silent, api, settled) = (listen().await, listen().await, listen().await);
@@ -65,8 +64,7 @@ async fn known_issue_a_follower_one_batch_behind_a_silent_committee_gives_no_for
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "it never finds the new committee")]
-async fn known_issue_the_named_follower_that_misses_a_change_never_finds_the_committee() {
+async fn the_named_follower_that_misses_a_change_finds_the_committee() {
     let mut options = Options { replacements: 1, ..on_ethereum(1) };
     options.settings.push(Setting::new("archives", vec!["../second"]));
     let mut stage = Stage::start(options).await;
