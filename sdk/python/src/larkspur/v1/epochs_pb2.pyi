@@ -16,6 +16,18 @@ class ClosingsResponse(_message.Message):
     closing_proofs: bytes
     def __init__(self, closing_proofs: _Optional[bytes] = ...) -> None: ...
 
+class OfferRequest(_message.Message):
+    __slots__ = ("closing_proof",)
+    CLOSING_PROOF_FIELD_NUMBER: _ClassVar[int]
+    closing_proof: bytes
+    def __init__(self, closing_proof: _Optional[bytes] = ...) -> None: ...
+
+class OfferResponse(_message.Message):
+    __slots__ = ("epoch",)
+    EPOCH_FIELD_NUMBER: _ClassVar[int]
+    epoch: int
+    def __init__(self, epoch: _Optional[int] = ...) -> None: ...
+
 class PlanRequest(_message.Message):
     __slots__ = ("plan",)
     PLAN_FIELD_NUMBER: _ClassVar[int]
