@@ -8,6 +8,7 @@
 
 **Fix.** If a plan changes the URL, `epoch sign` and `epoch submit` ask for the ledger's status there, and verify its newest round. So such a plan gets no approvals, whoever submits it.
 An operator whose member has its own `ledger_url` skips the call, as that machine may have no route to the public address.
+An independent tester then got a follower's address past it, as that serves the same status. With the stand-in, the check now also sends an empty post, which a follower refuses as `read_only`.
 
 **Test.** `a_plan_with_a_ledger_url_at_which_nothing_answers_is_refused` was the known issue. It now also carries out a plan with a URL that works.
 

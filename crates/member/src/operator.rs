@@ -6,7 +6,7 @@ use futures::future::join_all;
 use larkspur_api::{
     Channel, Code, Refusal,
     v1::{
-        LedgerStatusRequest, PlanRequest, ledger_client::LedgerClient,
+        LedgerStatusRequest, PlanRequest, PostRequest, ledger_client::LedgerClient,
         operator_client::OperatorClient, plans_client::PlansClient,
     },
 };
@@ -57,11 +57,16 @@ pub async fn check_ledger_url(current: &Committee, next: &Committee) -> Result<(
     let call = async {
         let mut server = LedgerClient::new(dial(ledger.url.clone()).await?);
         let round = answer(server.status(LedgerStatusRequest {})).await?.final_round;
-        // A contract's rounds are not signed.
-        if !round.is_empty() && ledger.contract().is_none() {
+        // With a contract, the URL is a follower's, and rounds are not signed.
+        if ledger.contract().is_some() {
+            return Ok(());
+        }
+        if !round.is_empty() {
             FinalRound::from_bytes(round)?.verify(next)?;
         }
-        Ok(())
+        // A follower serves the same status, but takes no posts.
+        let refusal = answer(server.post(PostRequest::default())).await.err();
+        refusal.filter(|it| it.code == Code::ReadOnly).map_or(Ok(()), Err)
     };
     call.await.map_err(|refusal| LedgerUrlError(ledger.url.clone(), refusal))
 }

@@ -543,6 +543,13 @@ async fn a_plan_with_a_ledger_url_at_which_nothing_answers_is_refused() {
     }
     assert_ne!(larkspur(dir, "epoch submit plan.lkpl").await.0, 0, "the plan was carried out");
 
+    let (_follower, url) = crate::followers::start_follower(&stage, "--data follower").await;
+    let digest = plan(dir, &format!("--ledger-url {url}")).await;
+    for operator in FOUNDERS {
+        larkspur(dir, &signing(operator, &digest)).await;
+    }
+    assert_ne!(larkspur(dir, "epoch submit plan.lkpl").await.0, 0, "a follower takes no posts");
+
     let same_ledger = stage.cluster.committee().file().ledger.url.replace("127.0.0.1", "localhost");
     sign(dir, &FOUNDERS, &plan(dir, &format!("--ledger-url {same_ledger}")).await).await;
     run(dir, "epoch submit plan.lkpl").await;
