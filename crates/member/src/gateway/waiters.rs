@@ -121,6 +121,7 @@ impl Waiters {
                 }
                 _ => {
                     table.add(id, ticket, expiry_ms);
+                    table.id_checks.admit(&id);
                     admitted.fresh.push(transaction);
                     if wants_final {
                         self.1.store(true, Relaxed);
@@ -226,7 +227,7 @@ impl Waiters {
 }
 
 impl Table {
-    /// Whether the index takes this id for another that is certified. It reads only memory.
+    /// Whether the index takes this id for another. It reads only memory.
     fn is_mistyped(
         &self,
         id: &TxId,
@@ -234,7 +235,8 @@ impl Table {
     ) -> bool {
         id.expiry_ms() >= self.head.log_time_ms
             && !self.by_id.contains_key(id)
-            && matches!(index_of(id), Ok(Some(index)) if self.id_checks.rules_out(index, id))
+            && (self.id_checks.has_admitted_another(id)
+                || matches!(index_of(id), Ok(Some(index)) if self.id_checks.rules_out(index, id)))
     }
 
     fn add(&mut self, id: TxId, ticket: Ticket, give_up_ms: u64) {

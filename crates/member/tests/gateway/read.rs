@@ -321,11 +321,29 @@ async fn a_member_that_was_paused_denies_nothing_until_a_quorum_has_answered_aga
 
 #[tokio::test]
 async fn an_ordered_transaction_cannot_follow_a_mistyped_id_of_a_certified_one() {
+    follow_mistyped_ids(false).await;
+}
+
+#[tokio::test]
+async fn nor_of_one_that_its_member_has_confirmed_early() {
+    follow_mistyped_ids(true).await;
+}
+
+async fn follow_mistyped_ids(is_early: bool) {
     use larkspur_proof::{TransactionDraft, Via};
     let mut rig = Rig::new();
     let (paid, network) = (rig.transactions(3), rig.fixture.committee.network());
-    rig.certify(&paid);
-    rig.pass_ms(10_000).await;
+    let mut first = rig.stream().await;
+    let mut uncommitted = None;
+    if is_early {
+        first.send_for(larkspur_proof::CertificateKind::Early, &paid).await;
+        rig.take(paid.len()).await;
+        uncommitted = Some(rig.certify_early(&paid));
+        assert!(first.outcomes().await.iter().all(Result::is_ok));
+    } else {
+        rig.certify(&paid);
+        rig.pass_ms(10_000).await;
+    }
     let after = |byte: usize, mistake: u8| {
         let mut id = *paid[1].id();
         id.0[byte] ^= mistake;
@@ -337,6 +355,7 @@ async fn an_ordered_transaction_cannot_follow_a_mistyped_id_of_a_certified_one()
     let mut stream = rig.stream().await;
     stream.send(&sent).await;
     assert_eq!(rig.take(1).await, sent[3..]);
+    uncommitted.into_iter().for_each(|batch| rig.commit(batch));
     rig.certify(&sent[3..]);
     assert_eq!(stream.outcomes().await[..3], [Err(Code::OutOfOrder); 3]);
 }
