@@ -67,7 +67,11 @@ pub async fn run(args: Args) -> Result {
         Err(RunError::Upgrade(_)) => "see \"Upgrade\" in docs/operate/changes.md",
         Err(RunError::Halt(_)) => "keep the data as it is, and see docs/operate/evidence.md",
         Err(RunError::Disk(_)) => "make room or repair the disk, then start the member again",
-        _ => "nothing has been changed on disk: correct this, then start the member again",
+        // These come before the store is opened, which may upgrade it.
+        Err(RunError::ReadCommittee(..) | RunError::NotTheFirst(_)) => {
+            "nothing has been changed on disk: correct this, then start the member again"
+        }
+        _ => "correct this, then start the member again",
     };
     ended.advise(advice)
 }

@@ -175,8 +175,7 @@ async fn a_batch_that_is_damaged_in_every_log_is_repaired_from_the_old_mirrors()
 }
 
 #[tokio::test]
-#[should_panic(expected = "it says that nothing has been changed")]
-async fn known_issue_a_failed_first_start_upgrades_the_store_and_says_that_nothing_changed() {
+async fn a_first_start_that_cannot_listen_leaves_the_store_as_it_was() {
     let network = Network::unpack().await;
     let _taken =
         [100, 200, 300].map(|it| std::net::TcpListener::bind(network.address(it)).unwrap());
@@ -185,6 +184,5 @@ async fn known_issue_a_failed_first_start_upgrades_the_store_and_says_that_nothi
     let (code, printed) = larkspur(network.dir.path(), start).await;
     let failure = printed.last().unwrap().to_string();
     assert!(code == 1 && failure.contains("cannot listen"), "{failure}");
-    let is_true = manifest() == before || !failure.contains("nothing has been changed");
-    assert!(is_true, "it says that nothing has been changed");
+    assert!(manifest() == before, "it has upgraded the store");
 }

@@ -293,11 +293,12 @@ impl Wallet {
     /// neither forced nor proved dead while they are silent, and its key would be stuck.
     async fn force_in_time(&self, transaction: &Transaction, deadline: Instant) {
         let life = Duration::from_millis(transaction.id().expiry_ms().saturating_sub(now_ms()));
-        if life < PAUSE {
+        let left = deadline - Instant::now();
+        let patience = (left / 2).clamp(LEAST_PATIENCE, MOST_PATIENCE).min(life / 2);
+        if life < PAUSE || patience >= left {
             return;
         }
-        let patience = ((deadline - Instant::now()) / 2).clamp(LEAST_PATIENCE, MOST_PATIENCE);
-        sleep(patience.min(life / 2)).await;
+        sleep(patience).await;
         while let Step::Refused(refusal) = self.send(transaction, true).await
             && !refusal.code.retry().is_final()
         {
