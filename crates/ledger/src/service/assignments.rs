@@ -34,12 +34,19 @@ const WINDOW: usize = 64;
 /// An assignment is late after twice the median member's delivery time, and this much more. It is
 /// also the delivery time of a member that has not delivered yet.
 const MARGIN: Duration = Duration::from_millis(200);
+/// A delivery that is under way counts toward the median for this long at most, as its post may be lost.
+/// Twice this is less than [`STOP_DELAY`], so it is taken over before striping ends.
+const LONGEST_UNDER_WAY: Duration = Duration::from_millis(1_500);
+/// A faulty member can cost one timeout in this time.
+const SUSPENSION: Duration = Duration::from_secs(60);
 
 /// Who has been asked for which of the heights after the posted one.
 #[derive(Default)]
 pub(super) struct Assignments {
     /// Posted bytes, each decaying with a time constant of 1 s, which makes the sum a rate.
     bytes_per_s: f64,
+    /// The same for the new bytes that were stored.
+    stored_bytes_per_s: f64,
     measured_at: Option<Instant>,
     active_until: Option<Instant>,
     /// Since the last review: for how long striping has been on, and the new bytes stored meanwhile.
@@ -47,16 +54,18 @@ pub(super) struct Assignments {
     paused_until: Option<Instant>,
     /// See [`Service::always_assigning`](super::Service::always_assigning).
     pub(super) ignores_rate: bool,
-    /// The mean size of the batches in the last post.
+    /// The mean size of the batches that were stored last. Repeats do not count, as they may be padded.
     batch_bytes: usize,
+    /// That of the members who are named below.
+    epoch: u64,
     /// Consecutive, from the lowest.
     open: VecDeque<Assignment>,
     /// The heights of each post that has been checked, and waits for its turn or for the disk.
     arrived: Vec<Range<Height>>,
     /// How long each member's last delivery took.
     delivery_times: BTreeMap<MemberId, Duration>,
-    /// The last f members that were late. They are given nothing.
-    suspended: VecDeque<MemberId>,
+    /// The last f members that were late, and when. They are given nothing.
+    suspended: VecDeque<(MemberId, Instant)>,
 }
 
 struct Assignment {
@@ -69,17 +78,24 @@ impl Assignments {
     /// Whether members should post only what they are assigned.
     pub(super) fn is_active(&mut self, now: Instant) -> bool {
         let before = self.measured_at.replace(now).unwrap_or(now);
-        self.bytes_per_s *= (-(now - before).as_secs_f64()).exp();
+        let decay = (-(now - before).as_secs_f64()).exp();
+        self.bytes_per_s *= decay;
+        self.stored_bytes_per_s *= decay;
         self.review(before, now);
         let was_active = self.active_until > Some(now);
         let threshold = if was_active { STOP_BYTES_PER_S } else { START_BYTES_PER_S };
         if self.bytes_per_s >= threshold && self.paused_until <= Some(now) {
             self.active_until = Some(now + STOP_DELAY);
         } else if !was_active && !self.ignores_rate {
-            self.open.clear();
+            self.forget_members();
             return false;
         }
         true
+    }
+
+    /// No judgement of a member outlives a spell of striping, or an epoch.
+    fn forget_members(&mut self) {
+        (self.open, self.delivery_times, self.suspended) = Default::default();
     }
 
     /// Pauses striping if it has stored less than one poster would have carried, whatever the cause.
@@ -97,17 +113,21 @@ impl Assignments {
     }
 
     /// Counts batches that were new, and are now on disk.
-    pub(super) fn note_stored(&mut self, bytes: usize, now: Instant) {
+    pub(super) fn note_stored(&mut self, batches: usize, bytes: usize, now: Instant) {
         if self.is_active(now) {
             self.unreviewed.1 += bytes;
+        }
+        self.batch_bytes = bytes.checked_div(batches).unwrap_or(self.batch_bytes);
+        self.stored_bytes_per_s += bytes as f64;
+        if self.stored_bytes_per_s >= START_BYTES_PER_S {
+            self.paused_until = None;
         }
     }
 
     /// Counts a member's post. Repeats count too, as rivals' copies can crowd out all that is new.
-    pub(super) fn note_post(&mut self, batches: usize, bytes: usize, now: Instant) {
+    pub(super) fn note_post(&mut self, bytes: usize, now: Instant) {
         self.is_active(now);
         self.bytes_per_s += bytes as f64;
-        self.batch_bytes = bytes.checked_div(batches).unwrap_or(self.batch_bytes);
     }
 
     /// Notes a post that has been checked. Call [`Self::depart`] when it is stored or given up.
@@ -135,37 +155,65 @@ impl Assignments {
             it.heights.start = it.heights.start.max(posted.next());
             !it.heights.is_empty()
         });
-        if !self.is_active(now) || self.suspended.contains(&member) {
+        if self.epoch < committee.epoch() {
+            self.epoch = committee.epoch();
+            self.forget_members();
+        }
+        self.suspended.retain(|&(_, since)| now - since < SUSPENSION);
+        if !self.is_active(now) || self.suspended.iter().any(|it| it.0 == member) {
             return None;
         }
-        let (timeout, mut late, mut held) = (self.timeout(committee, now), None, 0);
-        for (index, it) in self.open.iter().enumerate().filter(|(_, it)| self.is_awaited(it)) {
+        let (usual, mut late, mut held) = (self.median_time(committee, now), None, 0);
+        let is_full = self.open.len() >= WINDOW.min(2 * committee.size());
+        let awaited =
+            Vec::from_iter(self.open.iter().enumerate().filter(|(_, it)| self.is_awaited(it)));
+        for &(index, it) in &awaited {
             let &(holder, since) = it.holders.last()?;
-            held += usize::from(holder == member);
-            let may_take_over =
-                holder != member && now - since > timeout && it.heights.end <= newest.next();
-            late = late.or(may_take_over.then_some((index, holder)));
+            // The link idles while a full window waits for its first, so a second copy of that costs nothing.
+            let holds_all_up = index == 0 && is_full && 2 * awaited.len() <= self.open.len();
+            let margin = if holds_all_up { Duration::ZERO } else { MARGIN };
+            if now - since <= 2 * usual + margin {
+                held += usize::from(holder == member);
+            } else if holder != member && it.heights.start <= newest {
+                late = late.or(Some((index, holder)));
+            }
         }
         if held >= MAX_HELD {
             return None;
         }
         if let Some((index, holder)) = late {
-            self.suspended.retain(|&it| it != holder);
-            self.suspended.push_front(holder);
+            self.suspended.retain(|it| it.0 != holder);
+            self.suspended.push_front((holder, now));
             self.suspended.truncate(committee.max_faulty());
-            let Assignment { heights, holders } = &mut self.open[index];
-            holders.retain(|&(it, _)| it != member);
-            holders.push((member, now));
-            return Some(heights.clone());
+            return Some(self.take_over(index, (member, newest), now));
         }
         let start = self.open.back().map_or(posted.next(), |last| last.heights.end);
         let count = (POST_BYTES / self.batch_bytes.max(1)).clamp(1, MAX_BATCHES);
         let heights = start..start.plus(count as u64).min(newest.next());
-        if heights.is_empty() || self.open.len() >= WINDOW.min(2 * committee.size()) {
+        if heights.is_empty() || is_full {
             return None;
         }
         self.open.push_back(Assignment { heights: heights.clone(), holders: vec![(member, now)] });
         Some(heights)
+    }
+
+    /// Gives `member` as much of a late assignment as it has. The holder may have claimed heights that do not exist.
+    fn take_over(
+        &mut self,
+        index: usize,
+        (member, newest): (MemberId, Height),
+        now: Instant,
+    ) -> Range<Height> {
+        let Assignment { heights, holders } = &mut self.open[index];
+        let end = heights.end.min(newest.next());
+        let rest = Assignment { heights: end..heights.end, holders: holders.clone() };
+        heights.end = end;
+        holders.retain(|&(it, _)| it != member);
+        holders.push((member, now));
+        if !rest.heights.is_empty() {
+            self.open.insert(index + 1, rest);
+        }
+        self.open[index].heights.clone()
     }
 
     /// A holder that needs several posts sends each once the one before is stored.
@@ -175,17 +223,17 @@ impl Assignments {
 
     /// Each member counts once, so f of them cannot move the median beyond an honest member's time.
     /// A delivery that is under way counts too, or a link that has just filled would make all late.
-    fn timeout(&self, committee: &Committee, now: Instant) -> Duration {
+    fn median_time(&self, committee: &Committee, now: Instant) -> Duration {
         let mut longest = self.delivery_times.clone();
         let awaited = self.open.iter().filter(|it| self.is_awaited(it));
         for &(member, since) in awaited.filter_map(|it| it.holders.last()) {
             let time = longest.entry(member).or_insert(MARGIN);
-            *time = (now - since).max(*time);
+            *time = (now - since).min(LONGEST_UNDER_WAY).max(*time);
         }
         let time = |member| longest.get(&member).copied().unwrap_or(MARGIN);
         let mut times = Vec::from_iter(committee.ids().map(time));
         times.sort_unstable();
-        2 * times[times.len() / 2] + MARGIN
+        times[times.len() / 2]
     }
 }
 
@@ -208,19 +256,25 @@ mod tests {
         Withdraw,
     }
 
+    /// As after a lone poster has stored a backlog.
+    fn start(table: &mut Assignments, now: Instant) {
+        table.note_post(26 * BATCH_BYTES, now);
+        table.note_stored(26, 26 * BATCH_BYTES, now);
+    }
+
     /// Plays 20 s at 500,000 transactions a second, after a backlog of 10 s, with honest members that
     /// ask every 100 ms. Returns how many batches are not stored, and how many were assigned again.
     fn play(delivery_ms: u64, faulty: Faulty) -> (u64, u64) {
         let (committee, began) = (Fixture::new(31).committee, Instant::now());
         let (mut table, mut posted, mut under_way) = (Assignments::default(), Height(0), vec![]);
         let (mut highest, mut again, mut newest) = (Height(0), 0, Height(0));
-        table.note_post(26, 26 * BATCH_BYTES, began);
+        start(&mut table, began);
         for ms in 0..20_000 {
             let now = began + Duration::from_millis(ms);
             newest = Height(BACKLOG + ms / BATCH_MS);
             // As a lone poster does, when striping has stopped.
             if !table.is_active(now) {
-                table.note_post(1, BATCH_BYTES, now);
+                table.note_post(BATCH_BYTES, now);
             }
             for member in committee.ids() {
                 let (claimed, takes_ms) = match faulty {
@@ -248,8 +302,8 @@ mod tests {
                 table.depart(&post);
                 if post.start > posted {
                     posted = post.start;
-                    table.note_post(1, BATCH_BYTES, now);
-                    table.note_stored(BATCH_BYTES, now);
+                    table.note_post(BATCH_BYTES, now);
+                    table.note_stored(1, BATCH_BYTES, now);
                 }
             }
             assert!(table.open.len() <= WINDOW);
@@ -281,7 +335,7 @@ mod tests {
     #[test]
     fn striping_outlasts_a_few_seconds_in_which_nothing_arrives() {
         let (mut table, began) = (Assignments::default(), Instant::now());
-        table.note_post(13, 13 * BATCH_BYTES, began);
+        table.note_post(13 * BATCH_BYTES, began);
         let active = [0, 4, 6].map(|seconds| table.is_active(began + Duration::from_secs(seconds)));
         assert_eq!(active, [true, true, false]);
     }
@@ -291,8 +345,8 @@ mod tests {
         let (mut table, began) = (Assignments::default(), Instant::now());
         Vec::from_iter((0..600).map(|second| {
             let (now, (repeats, new)) = (began + Duration::from_secs(second), megabytes(second));
-            table.note_post(1, (repeats + new) * 1_000_000, now);
-            table.note_stored(new * 1_000_000, now);
+            table.note_post((repeats + new) * 1_000_000, now);
+            table.note_stored(1, new * 1_000_000, now);
             table.is_active(now)
         }))
     }
@@ -315,30 +369,74 @@ mod tests {
         assert!(!active_seconds(stalling).contains(&false));
     }
 
-    /// Posts are refused when they overtake the one that closes an epoch, and are lost in a restart. They
-    /// still count as under way, so the timeout grows twice as fast as their age.
+    /// Posts are refused when they overtake the one that closes an epoch, and are lost in a restart.
     #[test]
-    #[should_panic(expected = "nobody was asked again")]
-    fn known_issue_assignments_are_not_taken_over_if_half_of_the_members_lose_a_post() {
+    fn assignments_are_taken_over_if_half_of_the_members_lose_a_post() {
         let (committee, began) = (Fixture::new(4).committee, Instant::now());
         let mut table = Assignments::default();
-        table.note_post(26, 26 * BATCH_BYTES, began);
+        start(&mut table, began);
         let mut ask =
             |member, now| table.assign(&committee, (MemberId(member), Height(2)), Height(0), now);
         assert!(ask(0, began).is_some() && ask(1, began).is_some());
         assert!(ask(2, began + Duration::from_secs(4)).is_some(), "nobody was asked again");
     }
 
-    /// The member pads a repeat, so that an assignment is one batch, and delivers just in time.
     #[test]
-    #[should_panic(expected = "the ledger fell behind")]
-    fn known_issue_a_faulty_member_can_slow_posting_until_striping_is_paused() {
+    fn assignments_are_taken_over_after_all_members_have_restarted() {
+        let (committee, began) = (Fixture::new(4).committee, Instant::now());
+        let mut table = Assignments::default();
+        start(&mut table, began);
+        let mut ask =
+            |member, now| table.assign(&committee, (MemberId(member), Height(99)), Height(0), now);
+        assert!((0..8).all(|turn| ask(turn % 4, began).is_some()));
+        assert_eq!(ask(1, began + Duration::from_secs(4)), Some(Height(1)..Height(2)));
+    }
+
+    #[test]
+    fn heights_that_a_member_has_falsely_claimed_are_taken_over_as_they_come() {
+        let (committee, began) = (Fixture::new(4).committee, Instant::now());
+        let mut table = Assignments { ignores_rate: true, ..Assignments::default() };
+        let mut ask = |member, newest, second| {
+            let now = began + Duration::from_secs(second);
+            table.assign(&committee, (MemberId(member), Height(newest)), Height(0), now)
+        };
+        assert_eq!(ask(0, u64::MAX, 0), Some(Height(1)..Height(9)));
+        assert_eq!(ask(1, 1, 1), Some(Height(1)..Height(2)));
+        assert_eq!(ask(2, 3, 1), Some(Height(2)..Height(4)));
+    }
+
+    #[test]
+    fn a_suspension_ends_with_its_epoch_or_after_a_minute() {
+        let (fixture, began) = (Fixture::new(4), Instant::now());
+        let (first, next) = (&fixture.committee, &fixture.successor(0..4, |_| ()).committee);
+        for (committee, second, is_asked) in [(first, 2, false), (first, 62, true), (next, 2, true)]
+        {
+            let mut table = Assignments { ignores_rate: true, ..Assignments::default() };
+            let mut ask = |committee, member, second| {
+                let now = began + Duration::from_secs(second);
+                table.assign(committee, (MemberId(member), Height(99)), Height(0), now)
+            };
+            assert_eq!(ask(first, 0, 0), ask(first, 1, 1));
+            assert_eq!(ask(committee, 0, second).is_some(), is_asked);
+        }
+    }
+
+    #[test]
+    fn a_true_peak_ends_a_pause() {
+        let seconds = active_seconds(|second| if second < 30 { (64, 0) } else { (0, 100) });
+        assert!(!seconds[29] && !seconds[30..].contains(&false));
+    }
+
+    /// The member pads a repeat, and delivers just in time. An assignment is one batch.
+    #[test]
+    fn a_faulty_member_that_delivers_just_in_time_does_not_slow_posting() {
         let (committee, began) = (Fixture::new(4).committee, Instant::now());
         let (mut table, mut posted, mut under_way) = (Assignments::default(), Height(0), vec![]);
+        start(&mut table, began);
         for ms in 0..19_000 {
             let (now, newest) = (began + Duration::from_millis(ms), Height(ms / BATCH_MS));
             if ms % 100 == 0 {
-                table.note_post(1, 8_000_000, now);
+                table.note_post(8_000_000, now);
             }
             for member in committee.ids().filter(|it| it.0 == 0 || ms % 8 == 7) {
                 let heights = table.assign(&committee, (member, newest), posted, now);
@@ -363,7 +461,7 @@ mod tests {
     fn nothing_is_assigned_at_a_rate_that_one_poster_carries() {
         let (mut table, began) = (Assignments::default(), Instant::now());
         for now in (0..100).map(|tenth| began + Duration::from_millis(100 * tenth)) {
-            table.note_post(5, 4_000_000, now);
+            table.note_post(4_000_000, now);
             assert!(!table.is_active(now));
         }
     }

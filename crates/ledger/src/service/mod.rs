@@ -151,7 +151,6 @@ impl Service {
         }
         let (disk, state) = Disk::open(&dirs, &committee, origin)?;
         let (batches, rounds) = (disk.batches.reader().clone(), disk.rounds().clone());
-        let queued = watch::Sender::new(batches.posted());
         let committee = state.committees().newest().clone();
         let on_schedule_ms = rounds.last_on_schedule_ms(committee.parameters(), round_length)?;
         let witnesses = Witnesses::new(&committee, round_length, signing_delay);
@@ -181,7 +180,7 @@ impl Service {
             slots: writer.slots(),
             tip: writer.tip(),
             commands: sender,
-            queued,
+            accepted: writer.accepted.subscribe(),
             assignments: Mutex::default(),
             metrics: Metrics::default(),
         };
@@ -307,8 +306,8 @@ struct Ledger {
     slots: Arc<RecentSlots>,
     tip: watch::Receiver<Tip>,
     commands: mpsc::Sender<Command>,
-    /// The greatest height that has been handed to the writer.
-    queued: watch::Sender<Height>,
+    /// See [`Writer::accepted`].
+    accepted: watch::Receiver<Height>,
     assignments: Mutex<Assignments>,
     capacity: Capacity,
     metrics: Metrics,

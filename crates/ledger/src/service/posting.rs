@@ -75,13 +75,13 @@ impl Ledger {
         self.metrics.post_bytes.inc_by(bytes as u64);
         let batches = self.blocking(connection, |ledger| ledger.check(encodings)).await?;
         if member(connection.party).is_some() {
-            self.assignments().note_post(count, bytes, Instant::now());
+            self.assignments().note_post(bytes, Instant::now());
         }
         let repeats =
             length(count - batches.len()) + self.enqueue(connection.party, batches).await?;
         self.metrics.repeated_batches.inc_by(repeats.into());
-        let new_bytes = sizes.iter().skip(repeats as usize).sum();
-        self.assignments().note_stored(new_bytes, Instant::now());
+        let new = sizes.iter().skip(repeats as usize);
+        self.assignments().note_stored(new.len(), new.sum(), Instant::now());
         Ok(repeats)
     }
 
@@ -108,7 +108,7 @@ impl Ledger {
             if epoch > known.newest().epoch() && height > posted.next() {
                 return Err(Rejection::Gap { found: height, posted }.into());
             }
-            certified.verify(known.nearest(epoch))?;
+            certified.verify(known.of(&certified.header)?)?;
             let batch = Batch::from_bytes(encoding)?;
             if let Some(proof) =
                 ClosingProof::of(&batch).filter(|_| epoch == known.newest().epoch())
@@ -139,15 +139,14 @@ impl Ledger {
         };
         self.assignments().arrive(first..last.next(), member(party), Instant::now());
         let _arrival = Arrival(self, first..last.next());
-        let mut queued = self.queued.subscribe();
-        let in_order = async { queued.wait_for(|queued| queued.next() >= first).await.is_ok() };
+        let mut accepted = self.accepted.clone();
+        let in_order = async { accepted.wait_for(|it| it.next() >= first).await.is_ok() };
         if timeout(longest_wait, in_order).await.is_err() {
             let posted = self.tip.borrow().posted.height;
             return Err(Rejection::Gap { found: first, posted }.into());
         }
         let (to, answer) = oneshot::channel();
         self.commands.send(Command::Post(batches, to)).await.map_err(|_| Code::ShuttingDown)?;
-        self.queued.send_modify(|queued| *queued = last.max(*queued));
         let answer = answer.await.map_err(|_| Code::ShuttingDown)?;
         if let Err(rejection) = &answer
             && *rejection != Rejection::CatchingUp
