@@ -14,7 +14,7 @@ mod pool;
 mod quota;
 pub mod time;
 
-use std::net::{IpAddr, Ipv6Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 
 use larkspur_proof::MemberId;
 
@@ -30,6 +30,32 @@ pub enum Party {
     Address(IpAddr),
     /// A member of the committee that has authenticated.
     Member(MemberId),
+}
+
+impl Party {
+    /// All that one customer of a provider may have: the /48 of an IPv6 address. Any other party is its own site.
+    #[must_use]
+    pub fn site(self) -> Self {
+        self.prefix(32, 48)
+    }
+
+    /// All that one provider usually has: the /32 of an IPv6 address, or the /16 of an IPv4 one.
+    #[must_use]
+    pub fn provider(self) -> Self {
+        self.prefix(16, 32)
+    }
+
+    fn prefix(self, v4_bits: u32, v6_bits: u32) -> Self {
+        Self::Address(match self {
+            Self::Address(IpAddr::V4(ip)) => {
+                (ip & Ipv4Addr::from_bits(!0 << (32 - v4_bits))).into()
+            }
+            Self::Address(IpAddr::V6(ip)) => {
+                (ip & Ipv6Addr::from_bits(!0 << (128 - v6_bits))).into()
+            }
+            Self::Member(_) => return self,
+        })
+    }
 }
 
 impl From<SocketAddr> for Party {
@@ -49,5 +75,5 @@ pub fn origin(address: SocketAddr) -> IpAddr {
 
 #[cfg(test)]
 fn host(number: u32) -> Party {
-    Party::Address(std::net::Ipv4Addr::from_bits(number).into())
+    Party::Address(Ipv4Addr::from_bits(number).into())
 }

@@ -15,6 +15,8 @@ use super::Party;
 /// revoked. Among equals the newest gives way. So a party that asks for more than its share is
 /// refused, and does not disturb work that is under way.
 ///
+/// The parties of one [site](Party::site) count together, so the site that holds the most is chosen first.
+///
 /// A lease that is [marked as idle](Marker) gives way first, the longest idle before the others: one
 /// of that party's, or anyone's if no party holds more than a few units.
 #[derive(Clone)]
@@ -50,7 +52,9 @@ struct State {
     leases: HashMap<Rank, Entry>,
     /// Only parties that have a lease.
     parties: HashMap<Party, Holdings>,
-    /// [`Holdings::key`] of each party. The last one gives way.
+    /// Only sites that have a lease.
+    sites: HashMap<Party, Site>,
+    /// [`Site::key`] of each site. The last one gives way.
     by_size: BTreeSet<(usize, Rank)>,
     /// Counts the times that a lease has become idle.
     idlings: u64,
@@ -77,6 +81,20 @@ impl Holdings {
     /// The party's total, and the lease that it would lose first.
     fn key(&self) -> Option<(usize, Rank)> {
         self.leases.last().map(|&(_, rank)| (self.total, rank))
+    }
+}
+
+#[derive(Default)]
+struct Site {
+    total: usize,
+    /// [`Holdings::key`] of each of its parties.
+    parties: BTreeSet<(usize, Rank)>,
+}
+
+impl Site {
+    /// The site's total, and the lease that it would lose first.
+    fn key(&self) -> Option<(usize, Rank)> {
+        self.parties.last().map(|&(_, rank)| (self.total, rank))
     }
 }
 
@@ -180,13 +198,23 @@ impl State {
 
     fn update(&mut self, party: Party, change: impl FnOnce(&mut Holdings)) {
         let mut holdings = self.parties.remove(&party).unwrap_or_default();
-        if let Some(key) = holdings.key() {
+        let mut site = self.sites.remove(&party.site()).unwrap_or_default();
+        if let Some(key) = site.key() {
             self.by_size.remove(&key);
         }
-        change(&mut holdings);
         if let Some(key) = holdings.key() {
-            self.by_size.insert(key);
+            site.parties.remove(&key);
+        }
+        site.total -= holdings.total;
+        change(&mut holdings);
+        site.total += holdings.total;
+        if let Some(key) = holdings.key() {
+            site.parties.insert(key);
             self.parties.insert(party, holdings);
+        }
+        if let Some(key) = site.key() {
+            self.by_size.insert(key);
+            self.sites.insert(party.site(), site);
         }
     }
 
@@ -230,6 +258,15 @@ mod tests {
 
     fn live(leases: &[Watched]) -> usize {
         leases.iter().filter(|(_, revoked)| !revoked.is_cancelled()).count()
+    }
+
+    #[test]
+    fn the_addresses_of_one_ipv6_site_keep_nobody_out() {
+        let address = |it: u16| Party::Address([0x2001, 0xdb8, 0, it, 0, 0, 0, 0].into());
+        let pool = Pool::new(2_000);
+        let _held = Vec::from_iter((0..2_000).map(|it| pool.lease(address(it), 1, || ())));
+        let newcomer = lease(&pool, 1, 1).expect("it is kept out");
+        assert!(pool.lease(address(2_000), 1, || ()).is_none() && !newcomer.1.is_cancelled());
     }
 
     #[test]
