@@ -34,6 +34,7 @@ mod scrub;
 mod small_files;
 mod stores;
 mod target;
+mod unreadable;
 mod validity;
 
 use std::{

@@ -23,9 +23,8 @@ use super::{
 use crate::LedgerState;
 
 impl Disk {
-    /// Opens the directories, restores each from the other, and rebuilds the ledger state as it
-    /// stood at the last sync.
-    pub(crate) fn open(
+    /// As [`Self::open`], but it fails at any file that it needs and cannot read.
+    pub(super) fn open_once(
         dirs: &Directories,
         committee: &Arc<Committee>,
         origin: Origin,

@@ -1,7 +1,7 @@
 //! The file `pairing`: which two stores the ledger last started with (G23a). A copy of a directory has
 //! the same contents as its original, so they are named by what the file system gives them.
 
-use std::{fs, os::unix::fs::MetadataExt, time::SystemTime};
+use std::{fs, os::unix::fs::MetadataExt, path::Path, time::SystemTime};
 
 use larkspur_store::durable;
 
@@ -19,6 +19,10 @@ pub(super) fn is_unchanged(dirs: &Directories) -> Result<bool, DiskError> {
 pub(super) fn save(dirs: &Directories) -> Result<(), DiskError> {
     let (now, paths) = (describe(dirs)?, dirs.both().map(|dir| dir.join(FILE_NAME)));
     paths.iter().try_for_each(|path| durable::replace(path, &now).at(path))
+}
+
+pub(super) fn forget(dir: &Path) -> Result<(), DiskError> {
+    durable::replace(&dir.join(FILE_NAME), &[]).at(dir)
 }
 
 /// A line for each store: its inode, and its time of birth if the file system has one.

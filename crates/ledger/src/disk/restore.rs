@@ -96,9 +96,8 @@ pub(super) fn open_stores(
     if begins_midway {
         let path = shorter.path.clone();
         drop(shorter);
-        Store::set_aside(&path)?;
-        let folder = path.join("set-aside");
-        tracing::warn!(folder = %folder.display(), "set pruned batches aside: delete them for room");
+        tracing::warn!(path = %path.display(), "deleting batches that the other directory has pruned");
+        Store::discard(&path)?;
         (shorter, height) = (FoundStore::read(&path, committee)?, Height(source_start.0 - 1));
     }
     // A commit point follows its batches in both stores, so no crash leaves a store behind one.

@@ -83,15 +83,16 @@ impl Stores {
         self.0.each_ref().map(|copy| copy.reader.heights().map_or(Height(1), |it| *it.start()))
     }
 
-    /// Lets both prune these batches, and then forget their ids. Does not block.
-    pub(crate) fn prune(&self, unneeded: Unneeded) {
+    /// Lets both prune these batches, and then forget their ids that expire before `forget_before_ms`.
+    /// Does not block.
+    pub(crate) fn prune(&self, unneeded: Unneeded, forget_before_ms: u64) {
         for copy in &self.0 {
             copy.reader.prune(
                 unneeded.settled,
                 unneeded.before_log_time_ms,
                 unneeded.before_expiry_ms,
             );
-            copy.ids.may_forget_before(unneeded.before_expiry_ms);
+            copy.ids.may_forget_before(forget_before_ms.min(unneeded.before_expiry_ms));
         }
     }
 

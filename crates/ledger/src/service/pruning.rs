@@ -48,8 +48,14 @@ impl Ledger {
     }
 
     pub(super) fn gate(&self) -> PruningGate {
-        let stores = self.batches.stores.clone();
-        PruningGate::new(true, move |unneeded| stores.prune(unneeded))
+        let (stores, rounds, tip) =
+            (self.batches.stores.clone(), self.rounds.clone(), self.tip.clone());
+        PruningGate::new(true, move |unneeded| {
+            // The ids outlast their batches, as a round that is yet to be absorbed may repeat one (G5).
+            let absorbed = Some(tip.borrow().settled_head().round).filter(|it| it.0 > 0);
+            let absorbed = absorbed.and_then(|round| rounds.get(round).ok());
+            stores.prune(unneeded, absorbed.map_or(0, |it| it.header.closed_ms));
+        })
     }
 
     /// It never ends.
@@ -72,13 +78,17 @@ impl Ledger {
         }
     }
 
-    /// What is below the members' history bound (R18), and older than the retention.
+    /// What holds no id that the committee can still sequence or a sender can still force, and is older than the retention.
     fn unneeded(&self, retention: &mut Retention) -> Result<Option<Unneeded>, DiskError> {
         let (tip, committee) = (self.tip.borrow().clone(), self.committee());
-        if !tip.is_final(tip.settled_head().round) || tip.is_provisional {
+        let Some(last) = tip.final_round.as_ref().filter(|_| !tip.is_provisional) else {
+            return Ok(None);
+        };
+        // Members go by the last absorbed round. But a backlog lies in one segment, and may not fit the disk.
+        let closed_ms = last.header.settled_log_time_ms.min(last.header.closed_ms);
+        if closed_ms == 0 {
             return Ok(None);
         }
-        let closed_ms = self.rounds.get(tip.settled_head().round)?.header.closed_ms;
         let bound = HistoryBound::new(
             &committee,
             &ChainState { closed_ms, ..ChainState::genesis(&committee) },

@@ -885,10 +885,48 @@ async fn an_operator_can_say_for_one_start_that_the_other_directory_is_lost() {
     assert_eq!(stage.ledger.inclusion(&stage.posted[1]).await, Ok(Settled(at(0, 1))));
 }
 
-/// Its disk needs room for the old store and the new one. Without it, every start fails.
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
-#[should_panic(expected = "the pruned batches still take room")]
-async fn known_issue_an_old_directory_of_a_pruning_ledger_needs_room_for_two_stores() {
+async fn a_file_that_cannot_be_read_stays_if_it_has_a_last_copy() {
+    let [failing, rotten] = DIRS;
+    let mut stage = with_an_old_log_file().await;
+    stage.flip(rotten, 0);
+    let reads = FailingReads::of(stage.ledger.file(failing).join(LOG_FILE), 0..u64::MAX);
+    assert!(stage.ledger.start().is_err());
+    drop(reads);
+    stage.ledger.start().unwrap();
+    let is_found = async || stage.ledger.inclusion(&stage.posted[0]).await == Ok(Settled(at(0, 0)));
+    eventually("the batch is served", is_found).await;
+}
+
+/// The payment is forced and sequenced, and its batch is pruned before the log absorbs that round, as in a
+/// backlog (G28). One directory is then lost, so only the other's index knows the id.
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_slot_is_void_though_the_batch_of_its_transaction_has_been_pruned() {
+    let mut ledger = TestLedger::new();
+    let (mut log, [paid]) = (ledger.fixture.log(), ledger.transactions());
+    ledger.force(&paid).await.unwrap();
+    ledger.post(&[&log.append(now_ms(), vec![paid.clone()])]).await.unwrap();
+    // Each start begins a log file, and only whole files are pruned.
+    for _ in 0..5 {
+        ledger.restart();
+        ledger.post(&[&log.append(log.last.log_time_ms + 600_000, Vec::new())]).await.unwrap();
+    }
+    let inbox = ledger.close().await;
+    ledger.stop();
+    let (path, committee) = (ledger.file("data-mirror/batches"), ledger.fixture.committee.clone());
+    let store = Store::open(path, committee, Default::default()).unwrap();
+    store.reader.prune(Height(3), u64::MAX, u64::MAX);
+    eventually("it prunes", async || *store.reader.heights().unwrap().start() > Height(1)).await;
+    drop(store);
+    fs::remove_dir_all(ledger.file("data")).unwrap();
+    ledger.start().unwrap();
+    assert_eq!(ledger.inclusion(&paid).await, Err(Code::Pruned));
+    let absorbing = log.absorb(log.last.log_time_ms + 1, &inbox, vec![0]);
+    assert_eq!(ledger.post(&[&absorbing]).await, Ok(0));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn an_old_directory_of_a_pruning_ledger_needs_no_room_for_two_stores() {
     let mut ledger = TestLedger::new();
     let (mut log, mut old) = (ledger.fixture.log(), None);
     // Each start begins a log file, and only whole files are pruned.

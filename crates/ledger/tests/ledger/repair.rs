@@ -422,6 +422,10 @@ async fn known_issue_the_ids_of_a_lost_and_repaired_batch_stay_in_memory() {
     };
     eventually("each has a run", async || ledger.copies("batches").iter().all(has_run)).await;
     ledger.stop();
-    let _failing = FailingReads::of(ledger.file("data/batches/000000000001.batch"), 0..u64::MAX);
-    assert!(ledger.start().is_ok(), "a start still loads the batch's expired ids");
+    let failing = FailingReads::of(ledger.file("data/batches/000000000001.batch"), 0..u64::MAX);
+    ledger.start().unwrap();
+    assert!(
+        !failing.has_struck() || !ledger.file("data/set-aside").exists(),
+        "a start still loads the batch's expired ids"
+    );
 }

@@ -5,10 +5,11 @@ use std::ops::Range;
 use bytes::Bytes;
 use larkspur_proof::Height;
 
+use super::unreadable::read_or_replace;
 use crate::{
     block_file::BlockFile,
     checksum::unseal,
-    directory::Kind,
+    directory::{Directory, Kind},
     error::{Error, UnlessDamaged},
     frame::{self, FoundFrame},
     log::Log,
@@ -22,8 +23,7 @@ use crate::{
 pub fn mend_file(log: &Log, number: u64, last: Option<LogPosition>) -> Result<(), Error> {
     let mut copies = Vec::new();
     for directory in log.directory.both() {
-        let file = BlockFile::to_read(directory.numbered(Kind::Log, number));
-        let bytes = file.and_then(|file| file.read_all()).unless_damaged()?;
+        let bytes = read_or_replace(log, directory, number).unless_damaged()?;
         let frames = frame::scan_bytes(&bytes.clone().unwrap_or_default(), &log.id, number);
         copies.push((directory, bytes, frames));
     }
@@ -101,10 +101,10 @@ fn is_blank(bytes: &[u8], part: &Range<usize>) -> bool {
 
 /// Writes a replacement (W11) again if one directory has it intact, and the other does not.
 pub fn mend_replacement(log: &Log, height: Height) -> Result<(), Error> {
+    let read = |place: &Directory| read_file(&place.numbered(Kind::Replacement, height.0));
     let mut copies = Vec::new();
     for directory in log.directory.both() {
-        let file = read_file(&directory.numbered(Kind::Replacement, height.0));
-        copies.push(file.unless_damaged()?.filter(|it| unseal(it).is_some()));
+        copies.push(read(directory).unless_damaged_or_unread()?.filter(|it| unseal(it).is_some()));
     }
     if copies.iter().any(|it| *it != copies[0])
         && log.catalog().holds(height)
@@ -112,5 +112,7 @@ pub fn mend_replacement(log: &Log, height: Height) -> Result<(), Error> {
     {
         log.write_replacement(&batch)?;
     }
-    Ok(())
+    // A copy that still cannot be read is not mended.
+    let mut lacking = log.directory.both().zip(copies).filter(|(_, copy)| copy.is_none());
+    lacking.try_for_each(|(place, _)| read(place).unless_damaged().map(drop))
 }

@@ -7,6 +7,7 @@
 mod import;
 mod mend;
 mod resync;
+pub mod unreadable;
 
 pub use import::OldMirror;
 pub use mend::mend_file;

@@ -305,8 +305,7 @@ fn closing_proofs_are_back_in_either_directory_once_the_gauge_is_0() {
 
 /// Only a new file leaves a bad sector behind.
 #[test]
-#[should_panic(expected = "the unreadable file stays")]
-fn known_issue_a_member_does_not_replace_a_log_file_that_it_cannot_read() {
+fn a_member_replaces_a_log_file_that_it_cannot_read() {
     let disks = [Disk::new(), Disk::new()];
     drop(running(&disks));
     let options = Options { scrub_period: Duration::ZERO, ..options() };
@@ -334,4 +333,49 @@ fn a_file_that_the_scrubber_cannot_read_in_the_mirror_counts_as_unmirrored() {
         let _failing = FailingReads::of(disks[1].file(name), 0..u64::MAX);
         wait_until(|| store.reader.unmirrored_batches() > 0);
     }
+}
+
+#[test]
+fn a_start_goes_on_with_any_one_file_that_has_a_bad_sector() {
+    let intact = [Disk::new(), Disk::new()];
+    drop(running(&intact));
+    let open = |disks: &[Disk; 2]| {
+        Store::open_with_mirror(
+            disks[0].path(),
+            Some(disks[1].path()),
+            FIXTURE.committee.clone(),
+            options(),
+        )
+    };
+    let found = |Store { reader, recovered, .. }: Store| {
+        let heights = reader.heights().unwrap();
+        let read = |height| reader.batch_bytes(Height(height)).unwrap();
+        (
+            Vec::from_iter((heights.start().0..=heights.end().0).map(read)),
+            recovered.safety_state,
+            recovered.uncertified,
+        )
+    };
+    let whole = found(open(&intact.each_ref().map(Disk::copy)).unwrap());
+    for side in 0..2 {
+        for entry in fs::read_dir(intact[side].path()).unwrap() {
+            let (disks, name) = (intact.each_ref().map(Disk::copy), entry.unwrap().file_name());
+            let _failing = FailingReads::until_replaced(disks[side].path().join(&name));
+            let store = open(&disks).unwrap_or_else(|error| panic!("{side}: {error}"));
+            assert!(found(store) == whole, "{side}: {name:?}");
+        }
+    }
+}
+
+#[test]
+fn a_log_file_that_cannot_be_read_stays_if_the_mirror_lacks_its_frames() {
+    let disks = [Disk::new(), Disk::new()];
+    drop(running(&disks));
+    let path = disks[0].newest_log();
+    let before = fs::read(&path).unwrap();
+    edit(&disks[1].newest_log(), |bytes| bytes.fill(0));
+    let _failing = FailingReads::until_replaced(&path);
+    let ([data, mirror], committee) = (disks.each_ref().map(Disk::path), FIXTURE.committee.clone());
+    assert!(Store::open_with_mirror(data, Some(mirror), committee, options()).is_err());
+    assert!(fs::read(&path).unwrap() == before);
 }
