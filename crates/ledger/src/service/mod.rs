@@ -180,7 +180,7 @@ impl Service {
             slots: writer.slots(),
             tip: writer.tip(),
             commands: sender,
-            accepted: writer.accepted.subscribe(),
+            queued: writer.accepted.clone(),
             assignments: Mutex::default(),
             metrics: Metrics::default(),
         };
@@ -307,7 +307,7 @@ struct Ledger {
     tip: watch::Receiver<Tip>,
     commands: mpsc::Sender<Command>,
     /// See [`Writer::accepted`].
-    accepted: watch::Receiver<Height>,
+    queued: watch::Sender<Height>,
     assignments: Mutex<Assignments>,
     capacity: Capacity,
     metrics: Metrics,

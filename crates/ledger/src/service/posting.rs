@@ -139,7 +139,7 @@ impl Ledger {
         };
         self.assignments().arrive(first..last.next(), member(party), Instant::now());
         let _arrival = Arrival(self, first..last.next());
-        let mut accepted = self.accepted.clone();
+        let mut accepted = self.queued.subscribe();
         let in_order = async { accepted.wait_for(|it| it.next() >= first).await.is_ok() };
         if timeout(longest_wait, in_order).await.is_err() {
             let posted = self.tip.borrow().posted.height;

@@ -216,3 +216,16 @@ async fn a_posted_preconfirmation_comes_with_its_transaction() {
     };
     assert_eq!(Preconfirmation::from_bytes(bytes).unwrap().transaction, Some(second));
 }
+
+#[tokio::test]
+async fn a_post_waits_for_the_one_before_though_a_rival_of_that_was_rejected() {
+    let ledger = TestLedger::new();
+    let (mut log, mut rival) = (ledger.fixture.log(), ledger.fixture.log());
+    let [first, second, third] = [1, 2, 3].map(|time_ms| log.append(time_ms, Vec::new()));
+    let [_, forked] = [2, 3].map(|time_ms| rival.append(time_ms, Vec::new()));
+    ledger.post(&[&first]).await.unwrap();
+    assert_eq!(ledger.post(&[&forked]).await, Err(Code::Fork));
+    let (began, answer) = (tokio::time::Instant::now(), ledger.post(&[&third]).await);
+    assert!(answer == Err(Code::Gap) && began.elapsed().as_secs() >= 5, "it has not waited");
+    assert_eq!(ledger.post(&[&second, &third]).await, Ok(0));
+}
