@@ -89,8 +89,6 @@ impl Ledger {
             let mut batches = Vec::new();
             let read = reads.into_iter().try_for_each(|read| read.map(|batch| batches.push(batch)));
             let taken = self.ask(|to| Command::Post(batches, to)).await?;
-            let posted = self.tip.borrow().posted.height;
-            self.queued.send_modify(|queued| *queued = posted.max(*queued));
             taken?;
             read?;
         }

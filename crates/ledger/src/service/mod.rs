@@ -180,7 +180,7 @@ impl Service {
             slots: writer.slots(),
             tip: writer.tip(),
             commands: sender,
-            queued: writer.accepted.clone(),
+            accepted: writer.accepted.subscribe(),
             assignments: Mutex::default(),
             metrics: Metrics::default(),
         };
@@ -307,7 +307,7 @@ struct Ledger {
     tip: watch::Receiver<Tip>,
     commands: mpsc::Sender<Command>,
     /// See [`Writer::accepted`].
-    queued: watch::Sender<Height>,
+    accepted: watch::Receiver<Height>,
     assignments: Mutex<Assignments>,
     capacity: Capacity,
     metrics: Metrics,

@@ -73,9 +73,14 @@ impl Ledger {
         let sizes = Vec::from_iter(encodings.iter().map(Bytes::len));
         let (count, bytes) = (sizes.len(), sizes.iter().sum::<usize>());
         self.metrics.post_bytes.inc_by(bytes as u64);
-        let batches = self.blocking(connection, |ledger| ledger.check(encodings)).await?;
+        let mut batches = self.blocking(connection, |ledger| ledger.check(encodings)).await?;
         if member(connection.party).is_some() {
             self.assignments().note_post(bytes, Instant::now());
+        }
+        if let Some(closing) = batches.iter().position(|it| self.awaits_leavers(it)) {
+            batches.truncate(closing);
+            self.enqueue(connection.party, batches).await?;
+            return Err(Rejection::CatchingUp.into());
         }
         let repeats =
             length(count - batches.len()) + self.enqueue(connection.party, batches).await?;
@@ -108,7 +113,7 @@ impl Ledger {
             if epoch > known.newest().epoch() && height > posted.next() {
                 return Err(Rejection::Gap { found: height, posted }.into());
             }
-            certified.verify(known.of(&certified.header)?)?;
+            certified.verify(known.nearest(epoch))?;
             let batch = Batch::from_bytes(encoding)?;
             if let Some(proof) =
                 ClosingProof::of(&batch).filter(|_| epoch == known.newest().epoch())
@@ -139,7 +144,7 @@ impl Ledger {
         };
         self.assignments().arrive(first..last.next(), member(party), Instant::now());
         let _arrival = Arrival(self, first..last.next());
-        let mut accepted = self.queued.subscribe();
+        let mut accepted = self.accepted.clone();
         let in_order = async { accepted.wait_for(|it| it.next() >= first).await.is_ok() };
         if timeout(longest_wait, in_order).await.is_err() {
             let posted = self.tip.borrow().posted.height;

@@ -36,12 +36,14 @@ pub(super) struct Note {
     listened_ms: Option<u64>,
     /// The ledger's time (G25), unless it did not know that.
     time_ms: Option<u64>,
-    /// When those two were noted: in which boot of the machine, and how long after that began.
+    /// Whether it had gone on without any draft that lies beyond it (G22f).
+    has_gone_on: bool,
+    /// When those three were noted: in which boot of the machine, and how long after that began.
     boot: Bytes,
     uptime_ms: u64,
 }
 
-codec_of_fields!(Note { released, promised, listened_ms, time_ms, boot, uptime_ms });
+codec_of_fields!(Note { released, promised, listened_ms, time_ms, has_gone_on, boot, uptime_ms });
 
 impl Note {
     /// `None` if the machine has restarted since, or does not tell.
@@ -58,6 +60,11 @@ impl Note {
             (Some(age), Some(ms)) if age < LONGEST_RESTART => Duration::from_millis(ms),
             _ => Duration::ZERO,
         }
+    }
+
+    /// Whether no draft beyond the last run's directories can have been released.
+    pub(super) fn has_gone_on(&self) -> bool {
+        self.has_gone_on && self.age().is_some_and(|age| age < LONGEST_RESTART)
     }
 
     /// The ledger's time, carried on to the present by the steady clock.
@@ -133,6 +140,7 @@ impl Ledger {
                     note.released = note.released.min(tip.written);
                     note.promised = note.promised.min(tip.written);
                 }
+                note.has_gone_on = tip.has_gone_on;
                 note.time_ms = tip.is_time_known.then(|| tip.time.carried_to(now));
                 note.uptime_ms = now.steady.since(Uptime::default()).as_millis() as u64;
                 note.boot = boot.clone();

@@ -8,7 +8,9 @@ use std::{
 
 use futures::FutureExt;
 use larkspur_api::{Refusal, fair_share::Party, server::Connection};
-use larkspur_proof::{CertifiedHeader, Committee, Height, MemberId, MemberSet, Position};
+use larkspur_proof::{
+    Batch, CertifiedHeader, ClosingProof, Committee, Height, MemberId, MemberSet, Position,
+};
 use tokio::{
     sync::watch,
     time::{Instant, sleep, timeout},
@@ -89,6 +91,8 @@ struct Start {
     is_doubted: bool,
     /// The newest certified header that a member has shown during a catch-up.
     certified: Height,
+    /// The last batch that is settled by a round which a witness has shown.
+    settled: Height,
     /// The members whose logs are in a later epoch, by their own word.
     in_later_epoch: MemberSet,
 }
@@ -130,6 +134,7 @@ impl Witnesses {
                 vouching: 0,
                 is_doubted: false,
                 certified: Height(0),
+                settled: Height(0),
                 in_later_epoch: MemberSet::default(),
             }),
         }
@@ -305,6 +310,18 @@ impl Ledger {
         witnesses.until(is_quorum).await
     }
 
+    /// Whether a catch-up must not take this batch yet, as it closes an epoch whose members have not been
+    /// heard (G22f). Unless it has settled, their successors may never have seen what they synced.
+    pub(super) fn awaits_leavers(&self, batch: &Batch) -> bool {
+        let is_catching_up = self.tip.borrow().wanted.is_some();
+        if !is_catching_up || ClosingProof::of(batch).is_none() || self.disowned_through.0 > 0 {
+            return false;
+        }
+        let (start, header) = (*self.witnesses.start.borrow(), batch.header());
+        let are_heard = start.epoch == header.epoch && start.called.len() >= start.quorum;
+        !are_heard && header.height > start.settled
+    }
+
     /// Members' tokens tell the time (G25), however wrong the clock is.
     pub(super) async fn compare_clocks(&self, committee: &Committee, caller: Caller) {
         let Caller::Member { member, time_ms, .. } = caller else { return };
@@ -327,7 +344,11 @@ impl Ledger {
             _ => None,
         };
         if let Some(round) = seen.round.clone() {
+            let settled = round.header.settled_height;
             disowned |= self.check_round(connection, round).await? == Shown::Disowned;
+            if !disowned && settled > self.witnesses.start.borrow().settled {
+                self.witnesses.start.send_modify(|it| it.settled = it.settled.max(settled));
+            }
         }
         if let Some(receipt) = seen.receipt.clone() {
             disowned |= self.check_receipt(connection, receipt).await? == Shown::Disowned;

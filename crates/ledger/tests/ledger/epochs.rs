@@ -199,6 +199,22 @@ async fn an_old_copy_waits_for_the_batches_of_members_whose_logs_are_in_a_later_
     assert!(early.is_err(), "it has gone on without the successors: {early:?}");
 }
 
+/// The epoch was closed while the ledger was down, so its successors have synced nothing.
+#[tokio::test]
+async fn an_old_copy_hears_the_leavers_before_it_takes_a_change_that_never_settled() {
+    let mut ledger = TestLedger::new();
+    let (batches, _) = three_epochs(&ledger);
+    let (old, round) = (Snapshot::of(&ledger), ledger.close().await.round);
+    old.put_back(&mut ledger);
+    ledger.start().unwrap();
+    for member in 0..2 {
+        call(&ledger, member, seen(&round)).await.unwrap();
+    }
+    assert_eq!(ledger.post(&[&batches[0], &batches[1]]).await, Err(Code::CatchingUp));
+    call(&ledger, 2, seen(&round)).await.unwrap();
+    assert_eq!(ledger.post(&[&batches[1]]).await, Ok(0));
+}
+
 #[tokio::test]
 async fn a_retired_members_token_is_a_strangers() {
     let ledger = TestLedger::new();

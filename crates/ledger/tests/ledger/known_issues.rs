@@ -163,8 +163,7 @@ async fn a_restore_that_is_killed_at_once_can_be_run_again() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "it does not start, though its other directory is whole")]
-async fn known_issue_a_file_that_cannot_be_read_stops_every_start() {
+async fn a_file_that_cannot_be_read_stops_no_start() {
     let Archived { mut ledger, first, .. } = Archived::new(1, 1).await;
     ledger.restart();
     ledger.stop();
@@ -202,17 +201,14 @@ async fn a_restore_does_not_prune_a_backup_by_fewer_archives_than_the_ledger_may
 
 /// The backlog lies in one segment, so no batch absorbs a later round until all of it is posted.
 #[tokio::test]
-#[should_panic(expected = "it makes no room for the rest of the backlog")]
-async fn known_issue_a_backlog_that_is_larger_than_a_pruning_ledgers_disk_never_settles() {
+async fn a_backlog_that_is_larger_than_a_pruning_ledgers_disk_settles() {
     let mut it = Archived::new(2, 10).await;
+    it.ledger.post(&[&it.log.append(now_ms() - HOUR_MS / 2, Vec::new())]).await.unwrap();
+    it.ledger.close().await;
     it.ledger.min_free_disk_bytes = u64::MAX;
     it.restart_with_the_archive();
     let next = it.log.append(it.log.last.log_time_ms + 1, Vec::new());
     assert_eq!(it.ledger.post(&[&next]).await, Err(Code::DiskFull));
-    let pruned = timeout(Duration::from_secs(10), async {
-        while it.ledger.copies(LOG_FILE).iter().any(|file| file.exists()) {
-            sleep(Duration::from_millis(100)).await;
-        }
-    });
-    pruned.await.expect("it makes no room for the rest of the backlog");
+    let is_pruned = async || it.ledger.copies(LOG_FILE).iter().all(|file| !file.exists());
+    eventually("it makes no room for the rest of the backlog", is_pruned).await;
 }

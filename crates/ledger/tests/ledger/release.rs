@@ -545,3 +545,24 @@ async fn a_member_that_is_served_as_the_public_keeps_its_draft() {
         () = eventually("it is shown the draft", knows) => {}
     }
 }
+
+#[tokio::test]
+#[cfg(target_os = "linux")]
+async fn a_draft_that_the_last_run_went_on_without_begins_no_catch_up() {
+    let (mut ledger, old, mut members) = attended().await;
+    write_round(&ledger).await;
+    sync(&ledger, &mut members).await;
+    write_slot(&ledger, &ledger.transactions::<1>()[0]).await;
+    sync(&ledger, &mut members[3..]).await;
+    ledger.keeps_run_note = true;
+    start_on(&mut ledger, &old);
+    catch_up(&ledger, &mut members[..3]).await;
+    for _ in 0..3 {
+        let note = || fs::read(ledger.file("run-note")).unwrap();
+        let before = note();
+        eventually("it writes its note", async || note() != before).await;
+    }
+    ledger.restart();
+    exchange(&ledger, &mut members[3..]).await;
+    assert_eq!(ledger.metric("catching_up").await, 0);
+}

@@ -1,14 +1,14 @@
 //! A file that one directory cannot read is replaced from the other (W15a). Only a new file leaves a bad
 //! sector behind.
 
-use std::{ops::Range, ptr};
+use std::{fs, ops::Range, ptr};
 
 use bytes::Bytes;
 
 use crate::{
     block_file::BlockFile,
     directory::{Directory, END_NOTE, Kind, MANIFESTS, OPENINGS, SAFETY_FILES},
-    error::{Error, UnlessDamaged},
+    error::{At, Error, UnlessDamaged},
     frame,
     log::Log,
     reads::read_file,
@@ -44,7 +44,7 @@ fn read_or_replace_up_to(
         (read, _) => return read,
     };
     let source = open(other).and_then(|it| it.read_all()).map_err(|_| failure)?;
-    // What the other copy has no whole frame for must be readable here, or it would be given up.
+    // What the other copy has no frame for must be readable here, or it would be given up.
     let mut bytes = source.to_vec();
     bytes.resize(source.len().max(own.bytes()? as usize), 0);
     let mut keep_own = |part: Range<u64>| {
@@ -53,9 +53,16 @@ fn read_or_replace_up_to(
         Ok::<_, Error>(())
     };
     let mut end = LogPosition { file: number, offset: 0 };
-    for frame in frame::scan_bytes(&source, &log.id, number).iter().filter(|it| it.is_whole) {
+    for frame in frame::scan_bytes(&source, &log.id, number) {
         keep_own(end.offset..frame.header.start.offset)?;
         end = frame.header.end();
+        // Its batch is repaired from elsewhere (W11). This file may yet have it intact, and keeps a name.
+        if !frame.is_whole && keep_own(frame.header.start.offset..end.offset).is_err() {
+            let kept = own.path.with_added_extension("unreadable");
+            if !kept.exists() {
+                fs::hard_link(&own.path, &kept).at(&kept)?;
+            }
+        }
     }
     let rest = keep_own(end.offset..own.bytes()?);
     if synced_end.is_none_or(|synced| end < synced) {

@@ -64,7 +64,8 @@ impl Writer {
     /// Catches up with a draft that is beyond the directories, unless they have gone on without it.
     pub(super) fn note_draft(&mut self, holder: Holder, draft: Draft) -> Result<(), DiskError> {
         let has = self.state.next_slot();
-        let has_gone_on = self.catch_up.is_none() && (self.has_signed || self.turnout.is_some());
+        let has_heard = self.turnout.is_some() || self.tip.borrow().has_gone_on;
+        let has_gone_on = self.catch_up.is_none() && (self.has_signed || has_heard);
         if draft.end <= has || has_gone_on {
             return Ok(());
         }
