@@ -103,6 +103,10 @@ impl Clock {
     /// Starts again, now that the clocks of a quorum of members are at least `lead_ms` behind the wall
     /// clock. Call it only before anything new is signed, and again whenever that figure changes.
     pub(super) fn compare_with_members(&mut self, state: &LedgerState, now: Reading, lead_ms: u64) {
+        // The time is known, and no sender may move it.
+        if self.origin() == Some(Origin::Jump) {
+            return;
+        }
         let closed_ms = state.last_round().map_or(0, |it| it.closed_ms);
         let known_ms = closed_ms.max(self.log_time_ms).max(now.wall_ms.saturating_sub(lead_ms));
         if Duration::from_millis(now.wall_ms.saturating_sub(known_ms)) > MAX_JUMP {

@@ -202,10 +202,11 @@ impl Service {
             tracing::warn!(%error, file = %path.display(), "going on without a run note");
             Default::default()
         });
-        // Abandoned copies (G22c): the operator has chosen these directories, whichever ran last.
-        if self.ledger.disowned_through > Round(0) {
+        if self.ledger.disowns_note(&note) {
             note = Default::default();
+            self.ledger.release.note.update(|it| *it = note.clone());
         }
+        self.on_schedule_ms = self.on_schedule_ms.into_iter().chain(note.round_opened_ms()).min();
         if !self.writer.resume(&note)? {
             self.ledger.witnesses.resume(&note);
         }

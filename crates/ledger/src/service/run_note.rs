@@ -14,7 +14,7 @@ use std::{
 
 use bytes::Bytes;
 use larkspur_api::uptime::Uptime;
-use larkspur_proof::{Position, codec::Codec, codec_of_fields};
+use larkspur_proof::{Position, RoundHeader, codec::Codec, codec_of_fields};
 use rustix::{fs::OFlags, process::geteuid};
 use tokio::time::sleep;
 
@@ -32,18 +32,32 @@ pub(super) struct Note {
     pub(super) released: Position,
     /// The slot after the last whose receipt or proof has left.
     pub(super) promised: Position,
+    /// The first round that was closed under this note. It says which history the note is of.
+    first_round: Option<RoundHeader>,
+    /// The uptime at which the open round began.
+    opened_ms: u64,
     /// How long starts have waited for witnesses so far. `None` if the wait was over.
     listened_ms: Option<u64>,
     /// The ledger's time (G25), unless it did not know that.
     time_ms: Option<u64>,
     /// Whether it had gone on without any draft that lies beyond it (G22f).
     has_gone_on: bool,
-    /// When those three were noted: in which boot of the machine, and how long after that began.
+    /// When those four were noted: in which boot of the machine, and how long after that began.
     boot: Bytes,
     uptime_ms: u64,
 }
 
-codec_of_fields!(Note { released, promised, listened_ms, time_ms, has_gone_on, boot, uptime_ms });
+codec_of_fields!(Note {
+    released,
+    promised,
+    first_round,
+    opened_ms,
+    listened_ms,
+    time_ms,
+    has_gone_on,
+    boot,
+    uptime_ms
+});
 
 impl Note {
     /// `None` if the machine has restarted since, or does not tell.
@@ -60,6 +74,13 @@ impl Note {
             (Some(age), Some(ms)) if age < LONGEST_RESTART => Duration::from_millis(ms),
             _ => Duration::ZERO,
         }
+    }
+
+    /// When the open round began, by the present wall clock.
+    pub(super) fn round_opened_ms(&self) -> Option<u64> {
+        let open_ms =
+            self.uptime_ms.saturating_sub(self.opened_ms) + self.age()?.as_millis() as u64;
+        Some(Reading::now().wall_ms.saturating_sub(open_ms))
     }
 
     /// Whether no draft beyond the last run's directories can have been released.
@@ -124,13 +145,20 @@ fn decode(input: &mut Bytes) -> Option<Note> {
 }
 
 impl Ledger {
+    /// Abandoned copies (G22c): whether the note is of a run that these directories are no earlier state of.
+    pub(super) fn disowns_note(&self, note: &Note) -> bool {
+        let first = note.first_round.as_ref().filter(|it| self.tip.borrow().is_final(it.round));
+        self.disowned_through.0 > 0
+            || first.is_some_and(|it| self.rounds.get(it.round).is_ok_and(|own| own.header != *it))
+    }
+
     /// Notes the wait and the time. It never ends.
     pub(super) async fn keep_run_note(&self) {
-        let boot = boot();
+        let (boot, at_start) = (boot(), self.tip.borrow().clone());
         loop {
             self.release.note.update(|note| {
                 let (listened, now) = (self.witnesses.listened(), Reading::now());
-                let tip = self.tip.borrow();
+                let tip = self.tip.borrow().clone();
                 note.listened_ms = match listened {
                     _ if tip.wanted.is_some() => Some(0),
                     listened => listened.map(|it| it.as_millis() as u64),
@@ -142,7 +170,16 @@ impl Ledger {
                 }
                 note.has_gone_on = tip.has_gone_on;
                 note.time_ms = tip.is_time_known.then(|| tip.time.carried_to(now));
+                let first = at_start.round().next();
+                if note.first_round.is_none() && tip.is_final(first) && note.released.round > first
+                {
+                    note.first_round = self.rounds.get(first).ok().map(|it| it.header);
+                }
                 note.uptime_ms = now.steady.since(Uptime::default()).as_millis() as u64;
+                if note.boot != boot || tip.open_since != at_start.open_since {
+                    note.opened_ms =
+                        note.uptime_ms.saturating_sub(tip.open_since.elapsed().as_millis() as u64);
+                }
                 note.boot = boot.clone();
             });
             sleep(PERIOD).await;

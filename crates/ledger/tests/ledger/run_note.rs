@@ -2,7 +2,7 @@
 
 use std::{fs, time::Duration};
 
-use larkspur_proof::Round;
+use larkspur_proof::{Round, codec::Codec};
 use tokio::time::{sleep, timeout};
 
 use crate::{
@@ -95,4 +95,48 @@ async fn a_note_that_is_damaged_or_a_link_stops_nothing_and_no_link_is_followed(
     ledger.start().unwrap();
     ledger.close().await;
     assert_eq!(fs::read(other).unwrap(), b"kept");
+}
+
+#[tokio::test]
+async fn one_true_directory_is_enough_after_the_note_has_stopped_old_copies() {
+    let mut ledger = noting();
+    let (old, [forced]) = (Snapshot::of(&ledger), ledger.transactions());
+    ledger.force(&forced).await.unwrap();
+    let current = Snapshot::of(&ledger);
+    old.put_back(&mut ledger);
+    ledger.start().unwrap();
+    current.put_back_only(&mut ledger, DIRS[1]);
+    ledger.start().unwrap();
+    assert_eq!(ledger.metric("catching_up").await, 0);
+}
+
+#[tokio::test]
+async fn the_note_of_an_abandoned_copy_does_not_stop_the_true_directories() {
+    let mut ledger = TestLedger::new();
+    let (old, [forced]) = (Snapshot::of(&ledger), ledger.transactions());
+    ledger.close().await;
+    let current = Snapshot::of(&ledger);
+    old.put_back(&mut ledger);
+    ledger.keeps_run_note = true;
+    ledger.start().unwrap();
+    let rival = ledger.close().await.round.header.to_bytes();
+    ledger.force(&forced).await.unwrap();
+    let note = || fs::read(ledger.file("run-note")).unwrap();
+    eventually("it is noted", async || note().windows(rival.len()).any(|it| it == rival)).await;
+    current.put_back(&mut ledger);
+    ledger.start().unwrap();
+    assert_eq!(ledger.metric("catching_up").await, 0);
+}
+
+#[tokio::test]
+#[cfg(target_os = "linux")]
+async fn a_ledger_that_keeps_restarting_closes_its_first_round() {
+    let mut ledger = noting();
+    ledger.round_length = 8 * A_WHILE;
+    eventually("no round has closed", async || {
+        ledger.restart();
+        sleep(A_WHILE).await;
+        ledger.metric("round").await > 0
+    })
+    .await;
 }

@@ -40,7 +40,9 @@ fn read_or_replace_up_to(
     let open = |place: &Directory| BlockFile::to_read(place.numbered(Kind::Log, number));
     let (own, other) = (open(place)?, log.directory.both().find(|&it| !ptr::eq(it, place)));
     let (failure, other) = match (own.read_all(), other) {
-        (Err(failure @ Error::ReadFailed { .. }), Some(other)) => (failure, other),
+        (Err(failure @ Error::ReadFailed { .. }), Some(other)) if answers(place) => {
+            (failure, other)
+        }
         (read, _) => return read,
     };
     let source = open(other).and_then(|it| it.read_all()).map_err(|_| failure)?;
@@ -56,8 +58,8 @@ fn read_or_replace_up_to(
     for frame in frame::scan_bytes(&source, &log.id, number) {
         keep_own(end.offset..frame.header.start.offset)?;
         end = frame.header.end();
-        // Its batch is repaired from elsewhere (W11). This file may yet have it intact, and keeps a name.
-        if !frame.is_whole && keep_own(frame.header.start.offset..end.offset).is_err() {
+        // This file may yet have a better frame here, so it keeps a name (W16).
+        if keep_own(frame.header.start.offset..end.offset).is_err() {
             let kept = own.path.with_added_extension("unreadable");
             if !kept.exists() {
                 fs::hard_link(&own.path, &kept).at(&kept)?;
@@ -74,6 +76,11 @@ fn read_or_replace_up_to(
     open(place)?.read_all()
 }
 
+/// Tells a bad sector from a disk that fails every read, which loses nothing if it comes back.
+fn answers(place: &Directory) -> bool {
+    MANIFESTS.into_iter().any(|name| read_file(&place.named(name)).is_ok())
+}
+
 /// Moves away each small file that fails two reads, if the other directory's can be read.
 /// A start writes a missing one again.
 pub fn set_small_files_aside(directory: &Directory) -> Result<(), Error> {
@@ -83,7 +90,7 @@ pub fn set_small_files_aside(directory: &Directory) -> Result<(), Error> {
         let (a, b) = (first.named(a), second.named(b));
         for (place, own, other) in [(first, &a, &b), (second, &b, &a)] {
             let fails = |_| matches!(read_file(own), Err(Error::ReadFailed { .. }));
-            if (0..2).all(fails) && read_file(other).is_ok() {
+            if (0..2).all(fails) && answers(place) && read_file(other).is_ok() {
                 let damage = Error::damaged(own, "the disk cannot read it");
                 directory.report(&damage, "going on with the other directory's");
                 place.move_aside([own.clone()])?;

@@ -313,9 +313,10 @@ fn a_member_replaces_a_log_file_that_it_cannot_read() {
     let store = Store::open_with_mirror(data, Some(mirror), committee, options).unwrap();
     wait_until(|| store.reader.unmirrored_batches() == 0);
     let path = disks[1].file("000000000002.log");
-    let (file, failing) = (fs::File::open(&path).unwrap(), FailingReads::of(path, 0..u64::MAX));
+    let (file, failing) = (fs::File::open(&path).unwrap(), FailingReads::of(&path, 0..u64::MAX));
     wait_until(|| failing.has_struck());
-    let (is_replaced, struck) = (|| file.metadata().unwrap().nlink() == 0, Instant::now());
+    let (is_replaced, struck) =
+        (|| file.metadata().unwrap().ino() != fs::metadata(&path).unwrap().ino(), Instant::now());
     wait_until(|| is_replaced() || struck.elapsed() > Duration::from_secs(5));
     assert!(is_replaced(), "the unreadable file stays");
 }

@@ -98,9 +98,10 @@ impl Writer {
         if released <= has {
             return Ok(false);
         }
-        tracing::error!(%has, %released, "the directories are an old copy: catching up");
-        self.begin_catch_up()?;
-        self.catch_up.iter_mut().for_each(|it| it.promised = note.promised);
+        tracing::error!(%has, %released, "the directories are an old copy, by the run note: catching up");
+        // No target is saved yet, or it would pass to a true directory that comes back beside this one.
+        self.disk.is_provisional = false;
+        self.catch_up.get_or_insert_default().promised = note.promised;
         Ok(true)
     }
 
