@@ -82,7 +82,7 @@ fn known_issue_batches_that_every_holder_loses_before_they_are_posted_stop_settl
         let options = Options { only: vec![Promise::Progress], trace: false };
         run(&scenario.with(2_000, 50, EVERYONE, fault), options).violation.map(|it| it.promise)
     };
-    assert_eq!(broken(Fault::LostLog), None);
+    assert_eq!([Fault::LostLog, Fault::LostLogBeforeUpgrade].map(broken), [None; 2]);
     let broken = broken(Fault::LostLogAndBodies);
     assert_ne!(broken, Some(Promise::Progress), "nothing settles again");
     assert_eq!(broken, None);

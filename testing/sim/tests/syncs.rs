@@ -75,6 +75,7 @@ fn a_streaming_block_takes_about_two_syncs() {
     let work = outcome.work;
     assert!(outcome.height.0 > 100, "only {} blocks", outcome.height);
     assert!(2 * work.syncs < 5 * work.batches, "{work:?}");
+    assert!(work.writes < 6 * 6 * work.batches, "six or more writes to each peer: {work:?}");
 }
 
 /// A final share would otherwise wait half a block, on average, for the next vote (Q4, Q5).
