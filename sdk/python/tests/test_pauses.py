@@ -8,6 +8,7 @@ import test_byzantine
 from test_byzantine import LOG, feeds, submits
 
 from larkspur import SenderKey
+from larkspur._copies import CopyBudget
 
 connect, client_class = test_byzantine.connect, test_byzantine.client_class
 
@@ -51,3 +52,23 @@ async def test_a_busy_stream_with_a_lifetime_of_a_second_holds_nothing_back(conn
         previous = transaction
     now_ms += 600
     assert stream.sign(b"").expiry_ms == now_ms + 1_000
+
+
+def congested():
+    """Two members of four are suspected at time 0, and the bucket is empty."""
+    budget = CopyBudget()
+    assert [budget.take([0, 1], 1, 0) for _ in range(17)] == [True] * 16 + [False]
+    return budget
+
+
+def test_congestion_does_not_keep_a_backlog_at_a_member_that_has_frozen():
+    budget = congested()
+    budget.on_confirmed(1, 1, 0.1)
+    assert all(budget.take([0], 1, 0.3) for _ in range(1_000))
+
+
+def test_one_slow_member_does_not_prolong_congestion():
+    budget = congested()
+    for second in range(1, 7):
+        budget.on_confirmed(0, 1, second)
+        assert all([budget.take([0], 1, second) for _ in range(1_000)]) == (second >= 5)

@@ -5,44 +5,54 @@
 // bucket, unless their holders confirm nothing while other members do. docs/spec/submitting.md has
 // the rule for all SDKs.
 
-/** How long a suspicion counts, and how long congestion outlasts the last one. */
+/** How long a suspicion counts. After congestion, one more suspect is tolerated each time it passes. */
 const MEMORY_MS = 5_000;
-/** A suspect that confirms nothing, while others go on confirming for this long, is itself at fault. */
-const IDLE_MS = 3_000;
-/** A longer gap between two confirmations counts as only this long. */
-const MAX_GAP_MS = 1_000;
+/** A suspect is itself at fault if it confirms nothing for this long after another member has. */
+const IDLE_MS = 150;
+/** The same for one that has confirmed while suspected, or was first suspected in congestion. */
+const IDLE_IF_SLOW_MS = 1_000;
+/** A suspicion that comes this long after the last is a new one. */
+const RENEWAL_MS = 1_000;
 const MAX_TOKENS = 16;
 const TOKENS_PER_MS = 0.001;
 const TOKENS_PER_CONFIRMATION = 0.1;
 
+interface Suspect {
+  suspectedMs: number;
+  idleAfterMs: number;
+  idleAtMs: number;
+}
+
 /** One for each client. */
 export class CopyBudget {
-  readonly #suspectedMs = new Map<string, number>();
-  #congestedUntilMs = -Infinity;
-  /** A clock that runs only while confirmations come. */
-  #workingMs = 0;
-  #confirmedMs = -Infinity;
-  /** Its reading when each member that has confirmed nothing since was first suspected. */
-  readonly #idleSinceMs = new Map<string, number>();
+  readonly #suspects = new Map<string, Suspect>();
+  /** When more than f were last suspected. */
+  #congestedMs = -Infinity;
   #tokens = 0;
   #refilledMs = -Infinity;
 
   onConfirmed(url: string, nowMs: number): void {
-    this.#workingMs += Math.min(nowMs - this.#confirmedMs, MAX_GAP_MS);
-    this.#confirmedMs = nowMs;
-    this.#idleSinceMs.delete(url);
     this.#tokens += TOKENS_PER_CONFIRMATION;
+    this.#forget(nowMs);
+    for (const [each, suspect] of this.#suspects) {
+      if (each === url) [suspect.idleAfterMs, suspect.idleAtMs] = [IDLE_IF_SLOW_MS, Infinity];
+      else suspect.idleAtMs = Math.min(suspect.idleAtMs, nowMs + suspect.idleAfterMs);
+    }
   }
 
   /** Suspects the members that hold a transaction, and says whether to send one more copy. */
   take(holders: readonly string[], maxFaulty: number, nowMs: number): boolean {
+    this.#forget(nowMs);
     for (const url of holders) {
-      this.#suspectedMs.set(url, nowMs);
-      if (!this.#idleSinceMs.has(url)) this.#idleSinceMs.set(url, this.#workingMs);
+      const known = this.#suspects.get(url);
+      const idleAtMs = known && nowMs - known.suspectedMs <= RENEWAL_MS ? known.idleAtMs : Infinity;
+      const idleAfterMs = known?.idleAfterMs ?? (this.#room(nowMs) < 1 ? IDLE_IF_SLOW_MS : IDLE_MS);
+      this.#suspects.set(url, { suspectedMs: nowMs, idleAfterMs, idleAtMs });
     }
-    if (nowMs >= this.#congestedUntilMs && this.#suspects(nowMs) <= maxFaulty) return true;
-    if (holders.every((url) => this.#isIdle(url))) return true;
-    this.#congestedUntilMs = nowMs + MEMORY_MS;
+    const unexplained = this.#unexplained();
+    if (unexplained.length > maxFaulty) this.#congestedMs = nowMs;
+    if (this.#room(nowMs) >= 0) return true;
+    if (!unexplained.some((url) => holders.includes(url))) return true;
     this.#tokens = Math.min(this.#tokens + (nowMs - this.#refilledMs) * TOKENS_PER_MS, MAX_TOKENS);
     this.#refilledMs = nowMs;
     if (this.#tokens < 1) return false;
@@ -50,12 +60,19 @@ export class CopyBudget {
     return true;
   }
 
-  #suspects(nowMs: number): number {
-    const recent = [...this.#suspectedMs].filter(([, atMs]) => nowMs - atMs < MEMORY_MS);
-    return recent.filter(([url]) => !this.#isIdle(url)).length;
+  /** The suspects that are not known to be at fault themselves. */
+  #unexplained(): string[] {
+    return [...this.#suspects].flatMap(([url, it]) => (it.suspectedMs < it.idleAtMs ? url : []));
   }
 
-  #isIdle(url: string): boolean {
-    return this.#workingMs - (this.#idleSinceMs.get(url) ?? Infinity) >= IDLE_MS;
+  /** How many more of those there can be without congestion, up to f. */
+  #room(nowMs: number): number {
+    return 1 + (nowMs - this.#congestedMs) / MEMORY_MS - this.#unexplained().length;
+  }
+
+  #forget(nowMs: number): void {
+    for (const [url, { suspectedMs }] of this.#suspects) {
+      if (nowMs - suspectedMs >= MEMORY_MS) this.#suspects.delete(url);
+    }
   }
 }

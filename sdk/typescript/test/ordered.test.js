@@ -6,6 +6,7 @@ import { setImmediate } from "node:timers/promises";
 
 import { Client, Committee, Refusal, Sender, verifyPreconfirmation } from "@larkspur/sdk";
 
+import { CopyBudget } from "../dist/copies.js";
 import { OrderedStream } from "../dist/ordered.js";
 import { confirms, freezes, refuses, serve } from "./fakes-grpc.js";
 import { startNetwork } from "./network.js";
@@ -176,4 +177,17 @@ test("a busy stream with a lifetime of a second holds nothing back", async (t) =
   }
   t.mock.timers.tick(600);
   assert.equal(stream.sign("").expiryMs, BigInt(Date.now() + 1000));
+});
+
+test("congestion keeps no backlog at a frozen member, and one slow member does not prolong it", () => {
+  const [frozen, slow] = [new CopyBudget(), new CopyBudget()];
+  const allowed = (budget, holders, nowMs) =>
+    Array.from({ length: 1000 }).filter(() => budget.take(holders, 1, nowMs)).length;
+  for (const budget of [frozen, slow]) assert.equal(allowed(budget, ["a", "b"], 0), 16);
+  frozen.onConfirmed("b", 100);
+  assert.equal(allowed(frozen, ["a"], 300), 1000);
+  for (let nowMs = 1000; nowMs < 7000; nowMs += 1000) {
+    slow.onConfirmed("a", nowMs);
+    assert.equal(allowed(slow, ["a"], nowMs) === 1000, nowMs >= 5000);
+  }
 });

@@ -8,46 +8,62 @@ the rule for all SDKs.
 
 import math
 from collections.abc import Collection
+from dataclasses import dataclass
 
-# How long a suspicion counts, and how long congestion outlasts the last one.
+# How long a suspicion counts. After congestion, one more suspect is tolerated each time it passes.
 _MEMORY_S = 5.0
-# A suspect that confirms nothing, while others go on confirming for this long, is itself at fault.
-_IDLE_S = 3.0
-# A longer gap between two confirmations counts as only this long.
-_MAX_GAP_S = 1.0
+# A suspect is itself at fault if it confirms nothing for this long after another member has. The
+# second limit is for one that has confirmed while suspected, or was first suspected in congestion.
+_IDLE_S = 0.15
+_IDLE_IF_SLOW_S = 1.0
+# A suspicion that comes this long after the last is a new one.
+_RENEWAL_S = 1.0
 _MAX_TOKENS = 16
 _TOKENS_PER_S = 1.0
 _TOKENS_PER_CONFIRMATION = 0.1
+
+
+@dataclass
+class _Suspect:
+    suspected_at: float
+    idle_after_s: float
+    idle_at: float = math.inf
 
 
 class CopyBudget:
     """One for each client."""
 
     def __init__(self) -> None:
-        self._suspected_at: dict[int, float] = {}
-        self._congested_until = -math.inf
-        # A clock that runs only while confirmations come, and its reading when each member that
-        # has confirmed nothing since was first suspected.
-        self._working_s, self._confirmed_at = 0.0, -math.inf
-        self._idle_since_s: dict[int, float] = {}
+        self._suspects: dict[int, _Suspect] = {}
+        # When more than f were last suspected.
+        self._congested_at = -math.inf
         self._tokens, self._refilled_at = 0.0, -math.inf
 
     def on_confirmed(self, member: int, count: int, now: float) -> None:
-        self._working_s += min(now - self._confirmed_at, _MAX_GAP_S)
-        self._confirmed_at = now
-        self._idle_since_s.pop(member, None)
         self._tokens += count * _TOKENS_PER_CONFIRMATION
+        self._forget(now)
+        for each, suspect in self._suspects.items():
+            if each == member:
+                suspect.idle_after_s, suspect.idle_at = _IDLE_IF_SLOW_S, math.inf
+            else:
+                suspect.idle_at = min(suspect.idle_at, now + suspect.idle_after_s)
 
     def take(self, holders: Collection[int], max_faulty: int, now: float) -> bool:
         """Suspects the members that hold a transaction, and says whether to send one more copy."""
+        self._forget(now)
         for member in holders:
-            self._suspected_at[member] = now
-            self._idle_since_s.setdefault(member, self._working_s)
-        if now >= self._congested_until and self._suspects(now) <= max_faulty:
+            if member not in self._suspects:
+                idle_after_s = _IDLE_IF_SLOW_S if self._room(now) < 1 else _IDLE_S
+                self._suspects[member] = _Suspect(now, idle_after_s)
+            suspect = self._suspects[member]
+            if now - suspect.suspected_at > _RENEWAL_S:
+                suspect.idle_at = math.inf
+            suspect.suspected_at = now
+        unexplained = self._unexplained()
+        if len(unexplained) > max_faulty:
+            self._congested_at = now
+        if self._room(now) >= 0 or unexplained.isdisjoint(holders):
             return True
-        if all(map(self._is_idle, holders)):
-            return True
-        self._congested_until = now + _MEMORY_S
         self._tokens = min(self._tokens + (now - self._refilled_at) * _TOKENS_PER_S, _MAX_TOKENS)
         self._refilled_at = now
         if self._tokens < 1:
@@ -55,9 +71,16 @@ class CopyBudget:
         self._tokens -= 1
         return True
 
-    def _suspects(self, now: float) -> int:
-        suspected = self._suspected_at.items()
-        return sum(now - at < _MEMORY_S and not self._is_idle(member) for member, at in suspected)
+    def _unexplained(self) -> set[int]:
+        """The suspects that are not known to be at fault themselves."""
+        return {member for member, it in self._suspects.items() if it.suspected_at < it.idle_at}
 
-    def _is_idle(self, member: int) -> bool:
-        return self._working_s - self._idle_since_s.get(member, math.inf) >= _IDLE_S
+    def _room(self, now: float) -> float:
+        """How many more of those there can be without congestion, up to f."""
+        return 1 + (now - self._congested_at) / _MEMORY_S - len(self._unexplained())
+
+    def _forget(self, now: float) -> None:
+        suspects = self._suspects.items()
+        self._suspects = {
+            member: it for member, it in suspects if now - it.suspected_at < _MEMORY_S
+        }

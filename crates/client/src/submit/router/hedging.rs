@@ -137,7 +137,7 @@ impl<T> Router<T> {
             } else if link.health == Health::Late
                 || (link.health == Health::Silent && leaves_silent)
             {
-                self.send_copies(index);
+                self.send_copies(index, now);
             }
         }
 
@@ -149,11 +149,15 @@ impl<T> Router<T> {
     }
 
     /// Queues what only this link holds to be sent again, oldest first, as far as the bucket allows.
-    fn send_copies(&mut self, index: usize) {
+    fn send_copies(&mut self, index: usize, now: Instant) {
         let link = &mut self.links[index];
         for (&number, attempt) in link.attempts.range_mut(link.hedged_below..) {
-            if attempt.role == Role::Primary && self.pending.contains_key(&attempt.ticket) {
-                if !self.hedging.hedges.take() {
+            if attempt.role == Role::Primary
+                && let Some(pending) = self.pending.get(&attempt.ticket)
+            {
+                // A stream's copies are counted as they follow its head.
+                let may_copy = pending.stream().is_some() || self.copies.take(pending.holders, now);
+                if !(may_copy && self.hedging.hedges.take()) {
                     return;
                 }
                 attempt.role = Role::Hedged;

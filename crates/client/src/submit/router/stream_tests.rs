@@ -128,6 +128,7 @@ fn a_stream_on_a_half_full_uplink_recovers_from_a_pause_of_that() {
         run(&mut model, 20_000, false);
         let recovered_ms = model.now_ms;
         run(&mut model, 5_000, false);
+        println!("after {pause_ms} ms: {:.2} copies", model.copies());
         assert_whole(&mut model);
         let (p99, copies) = (model.wait_ms(recovered_ms, 0.99), model.copies());
         assert!(p99 < 300 && copies < 1.2, "after {pause_ms} ms: p99 {p99} ms, {copies} copies");
