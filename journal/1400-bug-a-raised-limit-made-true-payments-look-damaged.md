@@ -12,3 +12,5 @@ The Rust submitter refuses by itself only what no epoch could allow, and otherwi
 **Cost.** A payload between the limit and 128 KiB now costs a round trip before it is refused. An absence proof of such a transaction verifies, which is true: it is dead.
 
 **Rejected.** To refresh before each check. With no network, that would still call the file damaged.
+
+**A wrong turn.** We also had `force` on Ethereum default to the newest committee's lifetime. An independent tester showed that this fails, as the contract learns a raised limit only when the closing batch is posted. It is the pinned file's again.

@@ -9,3 +9,6 @@
 **Tests.** `a_wallet_knows_what_it_paid_before_a_newer_committee_file_was_pinned`, and the vector "a proof from before the pinned epoch".
 
 **Cost.** One more file, and one sync in each process that pays. A directory that only 0.2.0 has paid from lacks it: copy the old committee file there under that name.
+
+An independent tester found the same, and that `status`, `fate` and `receipt` called the ledger's proof of an earlier epoch false. They now exit with 1, and say to use the first file. No test shows that.
+A payment that was still unfinished when the later file was pinned also needs the earlier one.

@@ -51,8 +51,8 @@ pub async fn run(mut args: Args, output: Output) -> Result {
     let ethereum = for_client(node.clone());
     let client = user::connect(&args.committee, Options { ethereum, ..Options::default() })?;
     if node.is_some() {
-        // It must get into a block before it expires.
-        args.transaction.prefer_greatest_lifetime(known.newest());
+        // It must get into a block before it expires. The contract may not know a later limit yet.
+        args.transaction.prefer_greatest_lifetime(known.pinned());
     }
     let via = if args.ledger_only { Via::Ledger } else { Via::Either };
     let saved = args.transaction.saved(&client, via, &args.out, output).await?;

@@ -57,6 +57,13 @@ pub fn explain(error: Error) -> Failure {
         Error::FalseProof(error @ larkspur_proof::Error::NeedsChain) => {
             Failure::new(Exit::Failed, error).advise(NAME_A_NODE)
         }
+        // That says nothing against the proof, as closing proofs lead only forward.
+        Error::FalseProof(error @ larkspur_proof::Error::WrongEpoch { found, expected })
+            if found < expected =>
+        {
+            Failure::new(Exit::Failed, error)
+                .advise("pass --committee with the network's first file")
+        }
         Error::FalseProof(error) => {
             Failure::new(Exit::Invalid, anyhow!("a proof is false: {error}"))
                 .advise("check that the committee file is this network's current one")
