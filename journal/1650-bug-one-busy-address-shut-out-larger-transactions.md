@@ -8,6 +8,8 @@
 which one that keeps to an nth of the rate never exceeds. A client that keeps to its whole rate is never refused, however it spreads over addresses.
 An address with no debt may send one transaction of any size, while the client owes under two seconds' worth. So one that is larger than a second of the rate is now parsed, and called `oversized`, where it was `rate_limited` for ever.
 
+A second tester found the same between the connections of one address, as behind a proxy. They now divide their address's share by debts too.
+
 **Cost.** Addresses that arrive one after another with large batches get 1, 1/2, 1/3... of a second's worth at once, and then wait until that is paid. No rule avoids that: the first may take a whole second's worth, and the second must still get its share.
 The rate over time is unchanged. A transaction larger than its address's share of a second is still refused while the client owes two seconds' worth, or fresh addresses could add without limit.
 
