@@ -17,6 +17,6 @@ That alone failed the tester's own script, whose predecessor had only an early c
 **What is left.** A predecessor that is still in flight at another member, was certified before the member started, or is older than those checksums. A Byzantine member can also skip the check.
 The transaction then still follows the one id that shares 128 bits with the name, so no order is broken. `known_issue_an_ordered_transaction_can_follow_a_mistyped_id_of_one_in_flight`.
 
-**Tests.** `an_ordered_transaction_cannot_follow_a_mistyped_id` was the known issue. `an_ordered_transaction_cannot_follow_a_mistyped_id_of_a_certified_one`.
+**Tests.** `an_ordered_transaction_cannot_follow_a_mistyped_id_of_a_certified_one` replaces the known issue's test, which passed but took 40 s.
 
 **Cost.** Up to 13 MiB, one insertion for each new transaction, and one look-up in memory for an ordered transaction whose predecessor is not waiting at the same member.

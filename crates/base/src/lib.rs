@@ -122,6 +122,8 @@ pub struct LastPosted {
     pub header: Option<CertifiedHeader>,
     /// False while the ledger may lack some of what was posted before the monitor started (R19).
     pub is_current: bool,
+    /// The Unix time by the ledger's clock, if it tells that (T5).
+    pub clock_ms: Option<u64>,
 }
 
 /// Between a member's calls. It bounds the syncs that anyone can cause by forcing transactions.

@@ -103,13 +103,13 @@ async fn last_posted(
     );
     let tip = node.call(latest, Settlement::postedCall).await?;
     if tip.height == 0 || known.as_ref().is_some_and(|it| it.header.digest().0 == tip.digest.0) {
-        return Ok(LastPosted { header: known, is_current });
+        return Ok(LastPosted { header: known, is_current, clock_ms: None });
     }
     let blocks = (tip.postedInBlock, tip.postedInBlock);
     let event = node.events::<Settlement::Posted>(tip.height, blocks).await?.pop();
     let header =
         Codec::from_bytes(event.ok_or_else(lost_event)?.certified.0).map_err(false_answer)?;
-    Ok(LastPosted { header: Some(header), is_current })
+    Ok(LastPosted { header: Some(header), is_current, clock_ms: None })
 }
 
 /// When the monitor started. Only a block that was made later shows that the node has every earlier

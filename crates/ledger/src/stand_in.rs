@@ -70,6 +70,7 @@ pub struct Posted {
 
 /// The answer to a witness.
 pub(crate) struct Witnessed {
+    pub(crate) clock_ms: Option<u64>,
     /// The newest that the ledger has signed, verified.
     pub(crate) newest: Seen,
     /// What it has written since, verified.
@@ -229,8 +230,15 @@ impl StandIn {
             draft: draft.as_ref().map(Codec::to_bytes).unwrap_or_default().into(),
             keeps_drafts: true,
         };
-        let v1::WitnessResponse { newest, disowned, posted_header, excerpt, wanted, draft } =
-            answer(self.call_witness(request)).await?;
+        let v1::WitnessResponse {
+            newest,
+            disowned,
+            posted_header,
+            excerpt,
+            wanted,
+            draft,
+            clock_ms,
+        } = answer(self.call_witness(request)).await?;
         if let Some(wanted) = wanted {
             return Ok(Err(wanted.into()));
         }
@@ -244,7 +252,8 @@ impl StandIn {
             let excerpt = Excerpt::verified(excerpt.unwrap_or_default(), &committee)?;
             let draft = optional::<Draft>(draft)?;
             draft.iter().try_for_each(|draft| draft.verify(&committee))?;
-            Ok(Ok(Witnessed { newest, draft, start_number, disowned, posted, excerpt }))
+            let clock_ms = Some(clock_ms).filter(|&ms| ms > 0);
+            Ok(Ok(Witnessed { clock_ms, newest, draft, start_number, disowned, posted, excerpt }))
         })
         .await
     }

@@ -64,9 +64,12 @@ impl Posted {
     }
 
     /// The answer that has come, if any. The caller must give it to the replica before its first step.
-    pub fn take(&mut self) -> Option<Event> {
-        self.answers.has_changed().ok().filter(|&has_changed| has_changed)?;
-        self.event().inspect(|_| _ = self.first_answer.set(()))
+    pub fn take(&mut self) -> Vec<Event> {
+        if !self.answers.has_changed().unwrap_or(false) {
+            return Vec::new();
+        }
+        let (time, posted) = self.events();
+        time.into_iter().chain(posted.inspect(|_| _ = self.first_answer.set(()))).collect()
     }
 
     /// Resolves once the ledger shows a header of an epoch after this one.
@@ -81,19 +84,25 @@ impl Posted {
     pub async fn pass_on(mut self, inputs: mpsc::Sender<Input>) -> Option<()> {
         loop {
             self.answers.changed().await.ok()?;
-            if let Some(event) = self.event() {
+            let (time, posted) = self.events();
+            if let Some(event) = time {
+                inputs.send(event.into()).await.ok()?;
+            }
+            if let Some(event) = posted {
                 inputs.send(event.into()).await.ok()?;
                 _ = self.first_answer.set(());
             }
         }
     }
 
-    fn event(&mut self) -> Option<Event> {
-        let LastPosted { header, is_current } = self.answers.borrow_and_update().clone();
+    /// The ledger's time, and what it has posted.
+    fn events(&mut self) -> (Option<Event>, Option<Event>) {
+        let LastPosted { header, is_current, clock_ms } = self.answers.borrow_and_update().clone();
         let header = header.map(Box::new);
-        match is_current {
+        let posted = match is_current {
             true => Some(header.map_or(Event::NothingPosted, Event::Posted)),
             false => header.map(Event::Shown),
-        }
+        };
+        (clock_ms.map(Event::LedgerTime), posted)
     }
 }

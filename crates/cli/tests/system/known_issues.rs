@@ -2,15 +2,14 @@
 
 use std::time::Duration;
 
-use larkspur_client::{Code, Outcome};
 use larkspur_harness::{
     cluster::Options,
     faults::{Action, Target},
 };
-use larkspur_proof::{MemberId, TransactionDraft, Via};
+use larkspur_proof::MemberId;
 use tokio::time::timeout;
 
-use crate::stage::{Stage, committee_of, until};
+use crate::stage::{Stage, committee_of};
 
 /// How long a test waits for what its bug prevents.
 pub const PATIENCE: Duration = Duration::from_secs(15);
@@ -29,25 +28,4 @@ async fn once_the_founders_have_left_a_wiped_member_needs_no_ledger() {
     timeout(PATIENCE, learns).await.expect("it does not learn its epoch from its peers");
     stage.prove_that_it_signs(wiped).await;
     stage.finish().await;
-}
-
-#[tokio::test]
-async fn an_ordered_transaction_cannot_follow_a_mistyped_id() {
-    let stage = Stage::start(committee_of(4)).await;
-    let paid = stage.till.confirm(1).await.remove(0);
-    for member in stage.everyone().iter() {
-        let admin = stage.config(member).admin_listen;
-        let height = async || crate::stage::metric(admin, "larkspur_certified_height").await;
-        until("it is certified", async || height().await > Some(paid.header().height.0)).await;
-    }
-    let mut mistyped = paid.id;
-    *mistyped.0.last_mut().unwrap() ^= 1;
-    let draft = stage.client.draft(b"next", Duration::from_secs(200));
-    let ordered = TransactionDraft { via: Via::After(mistyped), ..draft }.sign(&stage.till.key);
-    until("it is refused", async || match stage.client.submit(ordered.clone()).await {
-        Outcome::Confirmed(_) => panic!("it follows a transaction that never existed"),
-        Outcome::Refused(refusal) => refusal.code == Code::OutOfOrder,
-        Outcome::Unknown { .. } => false,
-    })
-    .await;
 }

@@ -40,6 +40,15 @@ impl Reading {
     }
 }
 
+/// The wall clock for members to compare theirs with (T5), unless it has jumped since it was first told.
+/// Members that share its time source must not take the same jump for a confirmation.
+pub(super) fn told_ms() -> Option<u64> {
+    static FIRST: std::sync::LazyLock<Reading> = std::sync::LazyLock::new(Reading::now);
+    let (first, now) = (*FIRST, Reading::now());
+    let jump = Duration::from_millis(first.carried_to(now).abs_diff(now.wall_ms));
+    (jump <= MAX_JUMP).then_some(now.wall_ms)
+}
+
 pub(super) struct Clock {
     round_length: Duration,
     /// The latest time that was believed, and when. Time runs on from it by the steady clock.

@@ -119,7 +119,7 @@ impl Witness {
         // Read before the call, so that any round that it has absorbed is older than the answer.
         let newest = self.newest_header().await;
         let answer = self.ledger.witness(newest.as_deref(), &std::mem::take(offer), wait).await?;
-        let Witnessed { newest: answer, draft, start_number, disowned, posted, excerpt } =
+        let Witnessed { newest: answer, draft, start_number, disowned, posted, excerpt, clock_ms } =
             answer.map_err(|wanted| {
                 *offer = self.ledger.memory().backup().excerpt(wanted);
                 Code::CatchingUp
@@ -130,7 +130,7 @@ impl Witness {
         };
         // Until its wait after a start is over, the ledger may yet turn out to be an old copy (R19).
         let is_current = matches && answer.is_complete;
-        self.posted.send_replace(LastPosted { header: posted.clone(), is_current });
+        self.posted.send_replace(LastPosted { header: posted.clone(), is_current, clock_ms });
         // The backup first: a draft is released once members show it, and they must hold its transactions.
         let memory = self.ledger.memory().clone();
         off_thread(move || {

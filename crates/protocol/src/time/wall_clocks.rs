@@ -7,6 +7,9 @@
 //! That covers a brief error of a time source that a quorum shares. A member that starts during such
 //! an error sees no jump, so it marks its time as unconfirmed until something confirms its clock. Such
 //! times can only put another member's time back, so they never help log time forward.
+//!
+//! The ledger's clock is a second opinion. It can begin a doubt at a start, and can end one. So a wrong
+//! one costs at most the time of a doubt.
 
 use std::cmp::Reverse;
 
@@ -75,6 +78,8 @@ pub struct WallClocks {
     /// this clock alone is forgotten once it has been put right.
     believed_ms: Option<i128>,
     doubted_since_ms: Option<u64>,
+    /// The ledger's clock as it last told it, as a `zero_ms`.
+    ledger_ms: Option<i128>,
     started_ms: Option<u64>,
     /// Whether log time or f+1 others have confirmed the clock since the start, or it has lasted.
     has_settled: bool,
@@ -94,6 +99,7 @@ impl WallClocks {
             shared_ms: None,
             believed_ms: None,
             doubted_since_ms: None,
+            ledger_ms: None,
             started_ms: None,
             has_settled: false,
             asks: Repeat::default(),
@@ -102,6 +108,17 @@ impl WallClocks {
 
     pub fn note_log_time(&mut self, log_time_ms: u64, now_ms: u64) {
         self.log_ms = zero_ms(Now { steady_ms: now_ms, unix_ms: log_time_ms });
+    }
+
+    /// A clock that nothing has confirmed since the start has jumped if it is far ahead of the ledger's.
+    /// A ledger that is behind the log is itself slow.
+    pub fn note_ledger_time(&mut self, unix_ms: u64, log_time_ms: u64, now_ms: u64) {
+        let ledger_ms = zero_ms(Now { steady_ms: now_ms, unix_ms });
+        let is_first = self.ledger_ms.replace(ledger_ms).is_none();
+        let is_slow = i128::from(unix_ms) + MAX_JUMP_MS < log_time_ms.into();
+        if is_first && !self.has_settled && !is_slow {
+            self.believed_ms = Some(self.believed_ms.map_or(ledger_ms, |ms| ms.min(ledger_ms)));
+        }
     }
 
     /// Believes this member's own clock, unless it has jumped ahead only lately.
@@ -138,7 +155,9 @@ impl WallClocks {
 
     fn has_jumped(&self, own_ms: i128) -> bool {
         let is_below = |known_ms: i128| known_ms + MAX_JUMP_MS < own_ms;
-        self.believed_ms.is_some_and(is_below) && self.confirmed_ms.is_none_or(is_below)
+        self.believed_ms.is_some_and(is_below)
+            && self.confirmed_ms.is_none_or(is_below)
+            && self.ledger_ms.is_none_or(|ms| (ms - own_ms).abs() > MAX_JUMP_MS)
     }
 
     /// This member's wall clock, or what it would show without a jump that is in doubt.
@@ -268,6 +287,23 @@ mod tests {
         assert!(!follows_jump(told([new, LATEST_MS, old, old, old, old], 70), DOUBT_MS - 1));
         assert!(follows_jump(told([old; 6], 70), DOUBT_MS));
         assert!(follows_jump(told([new, new, new, old, old, old], 70), 0));
+    }
+
+    #[test]
+    fn a_ledger_whose_clock_is_wrong_holds_a_member_back_for_one_doubt_at_most() {
+        let (old, new) = (NOON_MS - HOUR_MS, NOON_MS);
+        // The ledger's time, log time, and what the member goes by at first.
+        for (ledger_ms, log_ms, first_ms) in [(old, old, old), (0, old, new), (u64::MAX, old, new)]
+        {
+            let mut clocks = WallClocks::new(&Fixture::new(4).committee);
+            clocks.note_log_time(log_ms, 0);
+            for (steady_ms, from_ms) in [(0, first_ms), (DOUBT_MS, new), (DOUBT_MS + 1, new)] {
+                let now = Now { steady_ms, unix_ms: new + steady_ms };
+                clocks.note_ledger_time(ledger_ms.saturating_add(steady_ms), log_ms, steady_ms);
+                clocks.watch_own(&Clock::new(now));
+                assert_eq!(clocks.own_ms(now), from_ms + steady_ms);
+            }
+        }
     }
 
     /// Its clock was an hour ahead at its start, and was put right. Then it jumps by as much again.

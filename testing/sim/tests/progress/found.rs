@@ -137,10 +137,17 @@ fn the_committee_confirms_throughout_a_lasting_step_of_every_clock() {
     }
 }
 
-/// Clocks that are wrong from their members' start look just like right ones.
+/// To hold off a quorum's time for longer would let one wrong clock, the ledger's, stop the committee.
 #[test]
 #[should_panic(expected = "the committee did not come back")]
-fn known_issue_nothing_is_confirmed_after_a_quorum_started_with_clocks_that_were_ahead() {
+fn known_issue_nothing_is_confirmed_after_a_quorums_clocks_were_ahead_for_over_30_s() {
+    let calm = Scenario::continent(0, 4, 38);
+    assert_recovers(&calm.with(0, 35_000, &[0, 1, 2], Fault::WrongClock(3_600_000)));
+}
+
+/// Only the ledger's clock shows that they are wrong.
+#[test]
+fn the_committee_confirms_again_after_a_quorum_started_with_clocks_that_were_briefly_ahead() {
     let calm = Scenario::continent(0, 4, 8);
     assert_recovers(&calm.with(0, 5_000, &[0, 1, 2], Fault::WrongClock(3_600_000)));
 }
@@ -250,9 +257,9 @@ fn a_voter_completes_a_block_that_absorbs_a_round_beyond_those_that_it_holds() {
 
 /// Log time is too old to confirm a clock. So the members that restart give no time, and cannot
 /// confirm the jump with which the other's clock is put right. With one member down, it is needed (T5).
+/// The ledger's clock confirms it.
 #[test]
-#[should_panic(expected = "nothing was confirmed after the clock was put right")]
-fn known_issue_a_clock_that_is_put_right_after_an_outage_is_doubted_for_30_s() {
+fn a_clock_that_is_put_right_after_an_outage_is_believed_at_once() {
     let scenario = Scenario::continent(0, 4, 35)
         .with(1_000, 1, &[0], Fault::Death)
         .with(2_000, 18_000, &[1, 2, 3], Fault::Crash(larkspur_sim::LastWrite::Kept))

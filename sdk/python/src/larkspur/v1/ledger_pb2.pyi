@@ -176,17 +176,19 @@ class WitnessRequest(_message.Message):
     def __init__(self, seen: _Optional[_Union[Signed, _Mapping]] = ..., certified_header: _Optional[bytes] = ..., wait: _Optional[bool] = ..., wanted: _Optional[_Union[Wanted, _Mapping]] = ..., excerpt: _Optional[_Union[Excerpt, _Mapping]] = ..., draft: _Optional[bytes] = ..., keeps_drafts: _Optional[bool] = ...) -> None: ...
 
 class WitnessResponse(_message.Message):
-    __slots__ = ("newest", "disowned", "posted_header", "excerpt", "wanted", "draft")
+    __slots__ = ("newest", "disowned", "posted_header", "excerpt", "wanted", "draft", "clock_ms")
     NEWEST_FIELD_NUMBER: _ClassVar[int]
     DISOWNED_FIELD_NUMBER: _ClassVar[int]
     POSTED_HEADER_FIELD_NUMBER: _ClassVar[int]
     EXCERPT_FIELD_NUMBER: _ClassVar[int]
     WANTED_FIELD_NUMBER: _ClassVar[int]
     DRAFT_FIELD_NUMBER: _ClassVar[int]
+    CLOCK_MS_FIELD_NUMBER: _ClassVar[int]
     newest: Signed
     disowned: bool
     posted_header: bytes
     excerpt: Excerpt
     wanted: Wanted
     draft: bytes
-    def __init__(self, newest: _Optional[_Union[Signed, _Mapping]] = ..., disowned: _Optional[bool] = ..., posted_header: _Optional[bytes] = ..., excerpt: _Optional[_Union[Excerpt, _Mapping]] = ..., wanted: _Optional[_Union[Wanted, _Mapping]] = ..., draft: _Optional[bytes] = ...) -> None: ...
+    clock_ms: int
+    def __init__(self, newest: _Optional[_Union[Signed, _Mapping]] = ..., disowned: _Optional[bool] = ..., posted_header: _Optional[bytes] = ..., excerpt: _Optional[_Union[Excerpt, _Mapping]] = ..., wanted: _Optional[_Union[Wanted, _Mapping]] = ..., draft: _Optional[bytes] = ..., clock_ms: _Optional[int] = ...) -> None: ...
