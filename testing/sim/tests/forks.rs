@@ -59,12 +59,16 @@ fn closed_twice() -> Scenario {
 #[test]
 fn after_two_closing_proofs_no_honest_member_bans_another() {
     // In about half of all seeds, the next committee is split between the two branches.
+    let mut forks_reported = 0;
     for seed in 1..=SEEDS {
-        let violation = run(&Scenario { seed, ..closed_twice() }, Options::default()).violation;
+        let Outcome { violation, epochs, .. } =
+            run(&Scenario { seed, ..closed_twice() }, Options::default());
         let is_blamed = violation.as_ref().is_some_and(|it| it.what.contains("blamed"));
         assert!(!is_blamed, "an honest member is blamed: {violation:?}");
         assert_eq!(violation, None);
+        forks_reported += epochs.forks_reported;
     }
+    assert!(forks_reported > 0, "nobody reported the fork");
 }
 
 #[test]

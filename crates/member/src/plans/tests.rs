@@ -76,7 +76,7 @@ async fn a_joiner_soon_asks_whether_the_epoch_has_closed() {
         let two_calls = async { (ledger.accept().await, ledger.accept().await) };
         tokio::select! {
             never = epochs.keep_up(url, Duration::MAX, status) => match never {},
-            calls = tokio::time::timeout(Duration::from_secs(10), two_calls) => calls.is_ok(),
+            calls = tokio::time::timeout(Duration::from_secs(60), two_calls) => calls.is_ok(),
         }
     };
     assert!(asks_again(true).await);

@@ -31,6 +31,8 @@ pub struct EpochCounts {
     pub entered_behind: u64,
     /// An empty log started above its epoch's first batch.
     pub skipped_own_epoch: u64,
+    /// An honest member was shown a certificate that contradicts one of its closing proofs.
+    pub forks_reported: u64,
     /// A member learnt of several epochs' ends at once.
     pub slept_through: u64,
     /// A replica learnt of its epoch's end from its process, and not over a link.
@@ -49,6 +51,7 @@ impl AddAssign for EpochCounts {
         self.faults_at_steps += other.faults_at_steps;
         self.entered_behind += other.entered_behind;
         self.skipped_own_epoch += other.skipped_own_epoch;
+        self.forks_reported += other.forks_reported;
         self.slept_through += other.slept_through;
         self.told_by_process += other.told_by_process;
         self.inherited += other.inherited;

@@ -141,6 +141,13 @@ impl World<'_> {
                     self.judge(Promise::Blameless.broken(format!("{host} blamed {peer}: {what}")));
                 }
             }
+            Action::ReportFork(rival) if is_honest => {
+                self.outcome.epochs.forks_reported += 1;
+                if self.scenario.twins.len() <= self.scenario.max_faulty() {
+                    let what = format!("{host} reported a fork at height {}", rival.header.height);
+                    self.judge(Promise::Blameless.broken(what));
+                }
+            }
             Action::Publish(_)
             | Action::PublishEarly(_)
             | Action::Refuse(..)
