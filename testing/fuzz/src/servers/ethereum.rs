@@ -121,6 +121,8 @@ fn result(name: &str, value: &[u8]) -> Value {
         BLOCK => {
             let mut block = json!(<Block>::default());
             block["baseFeePerGas"] = encode_prefixed(value).into();
+            // That in which the round closed.
+            block["number"] = "0x9".into();
             block
         }
         _ => encode_prefixed(value).into(),
