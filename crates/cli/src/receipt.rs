@@ -11,7 +11,7 @@ use larkspur_proof::{FinalRound, Preconfirmation, SettlementProof, Transaction, 
 use tokio::time::timeout;
 
 use crate::{
-    common::{Exit, Failure, Output, Result, TrustArgs},
+    common::{Exit, Failure, Output, Result, TrustArgs, once_caught_up},
     user::{self, Document, OutArgs, Promise, Settlement},
 };
 
@@ -103,8 +103,8 @@ impl Args {
     ) -> Result<SettlementProof> {
         let key = Key::Id(*transaction.id());
         let inclusion = match &held {
-            Some(held) => client.check(held).await.map(Some),
-            None => client.ledger_inclusion(key).await,
+            Some(held) => once_caught_up(async || client.check(held).await).await.map(Some),
+            None => once_caught_up(async || client.ledger_inclusion(key).await).await,
         };
         if let Some(Inclusion::Settled(proof)) = inclusion.map_err(user::explain)? {
             return Ok(proof);

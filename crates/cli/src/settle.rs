@@ -12,7 +12,7 @@ use rayon::prelude::*;
 use serde_json::json;
 
 use crate::{
-    common::{Advise, Exit, Failure, Output, Result, TrustArgs},
+    common::{Advise, Exit, Failure, Output, Result, TrustArgs, once_caught_up},
     user,
 };
 
@@ -55,7 +55,7 @@ pub async fn run(args: Args, output: Output) -> Result {
     let total = files.len();
     loop {
         let mut proofs = Vec::new();
-        let outcome = client.settle_into(&held, &mut proofs).await;
+        let outcome = once_caught_up(async || client.settle_into(&held, &mut proofs).await).await;
         let created = files.par_iter().zip(&proofs).filter_map(|(file, proof)| {
             let (path, proof) = (file.with_extension("lksp"), proof.as_ref()?);
             Some((write(&path, proof, false), path, proof))

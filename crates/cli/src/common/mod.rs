@@ -6,6 +6,7 @@ mod failure;
 mod logs;
 mod output;
 mod parameters;
+mod patience;
 mod serving;
 
 pub use committee::{CommitteeArg, TrustArgs};
@@ -14,6 +15,7 @@ pub use failure::{Advise, Exit, Failure, Result};
 pub use logs::{LogFormat, Stderr};
 pub use output::Output;
 pub use parameters::ParameterArgs;
+pub use patience::once_caught_up;
 pub use serving::{
     affordable_connections, bind, on_hangup, reload_tls_on_hangup, reserve_descriptors,
     stop_signal, survive_hangups,

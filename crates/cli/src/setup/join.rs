@@ -182,7 +182,11 @@ fn configure(args: &Args, path: &Path, committee: &Committee) -> Result<Config> 
         config.mirror = args.mirror.as_ref().map(path::absolute).transpose()?;
         config.joins_later = args.standby;
         config.clients.anonymous_kib_per_second = Some(ANONYMOUS_KIB_PER_SECOND);
-        create(path, &config.to_toml()?)?;
+        match config.ethereum_url {
+            // The URL may hold a provider's key.
+            Some(_) => larkspur_store::key_file::create(path, &config.to_toml()?)?,
+            None => create(path, &config.to_toml()?)?,
+        }
     }
     let config = load_config(path)?;
     for (flag, given, used) in

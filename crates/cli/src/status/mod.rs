@@ -7,7 +7,7 @@ use larkspur_client::{Code, Fate, Inclusion, Key, Options};
 use larkspur_proof::{Transaction, codec::Codec};
 
 use crate::{
-    common::{Advise, Exit, Failure, Output, Result, TrustArgs},
+    common::{Advise, Exit, Failure, Output, Result, TrustArgs, once_caught_up},
     user::{self, Held, OutArgs, Promise, Summary},
 };
 
@@ -64,7 +64,7 @@ pub async fn run(args: Args, output: Output) -> Result {
         promise.check(inclusion)?;
         args.show(inclusion, output)
     };
-    let look_up = async |key| match client.inclusion(key).await {
+    let look_up = async |key| match once_caught_up(async || client.inclusion(key).await).await {
         Ok(Some(inclusion)) => show(&inclusion),
         Ok(None) => args.wait_for_unknown(output).map(|()| true),
         Err(error) if args.wait && is_behind(&error) => Ok(true),
@@ -92,13 +92,14 @@ pub async fn run(args: Args, output: Output) -> Result {
         }
         Some(Subject::File(path)) => match user::read_proof(path, &client).await? {
             Inclusion::Certified(preconfirmation) => {
-                let inclusion = match client.check(&preconfirmation).await {
-                    // A follower that is behind has no answer yet. The wait makes the same check.
-                    Err(error) if args.wait && is_behind(&error) => {
-                        Inclusion::Certified(preconfirmation.clone())
-                    }
-                    checked => checked.map_err(user::explain)?,
-                };
+                let inclusion =
+                    match once_caught_up(async || client.check(&preconfirmation).await).await {
+                        // A follower that is behind has no answer yet. The wait makes the same check.
+                        Err(error) if args.wait && is_behind(&error) => {
+                            Inclusion::Certified(preconfirmation.clone())
+                        }
+                        checked => checked.map_err(user::explain)?,
+                    };
                 if args.show(&inclusion, output)? {
                     let proof = client.wait_honoured(&preconfirmation).await;
                     args.show(&Inclusion::Settled(proof.map_err(user::explain)?), output)?;

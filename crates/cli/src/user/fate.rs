@@ -7,7 +7,7 @@ use larkspur_client::{Client, Fate, Key};
 use larkspur_proof::{AbsenceProof, Transaction, TxId};
 
 use super::{explain, read_proof, read_unwrapped, require_network, transaction_in};
-use crate::common::{Advise, Exit, Failure, Result};
+use crate::common::{Advise, Exit, Failure, Result, once_caught_up};
 
 /// What a user has of a transaction.
 pub enum Held {
@@ -42,9 +42,13 @@ impl Held {
     pub async fn fate(&self, client: &Client, wait: bool) -> Result<Fate> {
         let inclusion = match self {
             Self::Transaction(it) if wait => return client.wait_fate(it).await.map_err(explain),
-            Self::Transaction(it) => return client.fate(it).await.map_err(explain),
+            Self::Transaction(it) => {
+                return once_caught_up(async || client.fate(it).await).await.map_err(explain);
+            }
             Self::Id(id) if wait => client.wait_final_or_expired(*id).await,
-            Self::Id(id) => client.ledger_inclusion(Key::Id(*id)).await,
+            Self::Id(id) => {
+                once_caught_up(async || client.ledger_inclusion(Key::Id(*id)).await).await
+            }
         };
         let settled = inclusion.map_err(explain)?.filter(|inclusion| inclusion.is_final());
         Ok(settled.map_or(Fate::Unknown, |inclusion| Fate::Settled(inclusion.into())))

@@ -1,35 +1,34 @@
 //! What users and operators type, on a network that settles on Ethereum.
 
-use std::{fs, path::Path, process::Stdio, time::Duration};
+use std::{
+    fs, future,
+    os::unix::fs::MetadataExt,
+    path::Path,
+    process::Stdio,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
-use larkspur_api::v1::LedgerStatusRequest;
+use larkspur_api::{Code, Refusal, v1::LedgerStatusRequest};
 use larkspur_harness::cluster::Anvil;
 use larkspur_proof::{SettlementProof, codec::Codec};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use tokio::{
     io::{AsyncBufReadExt, BufReader},
-    net::TcpStream,
+    net::{TcpListener, TcpStream},
     process::Command,
 };
 
-use super::ANVIL;
+use super::{ANVIL, bare::Bare};
 use crate::stage::{BINARY, larkspur, seats, until, within};
 
 /// What a command printed last. It must exit with `code`.
 async fn run(dir: &Path, code: i32, arguments: &str) -> Value {
-    // A follower that has fallen 2.5 s behind denies nothing, and tells its caller to ask again.
-    let is_put_off =
-        |line: &Value| line["error"] == "catching_up: This follower is behind the ledger.";
-    let answered = async {
-        loop {
-            let (exit, lines) = larkspur(dir, arguments).await;
-            if arguments.contains("--wait") || !lines.iter().any(is_put_off) {
-                return (exit, lines);
-            }
-        }
-    };
-    let (exit, mut lines) = within(arguments, answered).await;
+    let (exit, mut lines) = within(arguments, larkspur(dir, arguments)).await;
     assert_eq!(exit, code, "{arguments}: {lines:?}");
     lines.pop().unwrap()
 }
@@ -102,8 +101,7 @@ async fn dev_takes_a_payment_to_its_settlement_proof_and_a_forced_transaction_to
     with_node(7, &format!("fate never.lktx --wait --own-follower {follower}")).await;
     with_node(5, "fate never.lktx").await;
     assert_says(&with_node(4, &format!("{force} --again never.lktx")).await, "expired");
-    let status = format!("status --ethereum-url {url}");
-    until("a quorum is ready", async || larkspur(dir, &status).await.0 == 0).await;
+    with_node(0, "status").await;
     until("the archive has a settled batch", async || {
         let (exit, lines) =
             larkspur(dir, &format!("archive verify ledger/archive --ethereum-url {url}")).await;
@@ -116,6 +114,30 @@ async fn dev_takes_a_payment_to_its_settlement_proof_and_a_forced_transaction_to
     assert!(within("dev ends", dev.wait()).await.unwrap().success() && !dir.exists());
     until("anvil has ended", async || TcpStream::connect(&url["http://".len()..]).await.is_err())
         .await;
+}
+
+#[tokio::test]
+async fn a_command_asks_a_follower_that_is_catching_up_again() {
+    let (bare, dir) = (Bare::deploy().await, tempfile::tempdir().unwrap());
+    let asked = Arc::new(AtomicUsize::new(0));
+    let router = axum::Router::new().fallback(async move |uri: axum::http::Uri| {
+        let is_behind = uri.path().ends_with("/Lookup") && asked.fetch_add(1, Relaxed) < 2;
+        let refusal = Refusal::from(if is_behind { Code::CatchingUp } else { Code::NotFound });
+        tonic::Status::from(refusal).into_http::<axum::body::Body>()
+    });
+    let (follower, mut file) =
+        (TcpListener::bind("127.0.0.1:0").await.unwrap(), bare.first.committee.file().clone());
+    file.ledger.url = format!("http://{}", follower.local_addr().unwrap());
+    file.members.iter_mut().for_each(|member| member.url = "http://127.0.0.1:0".into());
+    fs::write(dir.path().join("committee.json"), serde_json::to_vec(&file).unwrap()).unwrap();
+    tokio::spawn(larkspur_api::server::serve(
+        follower,
+        router,
+        Default::default(),
+        future::pending(),
+    ));
+    let id = *bare.first.transaction(0, 1).id();
+    run(dir.path(), 5, &format!("fate {id} --ethereum-url {}", bare.chain.url())).await;
 }
 
 #[tokio::test]
@@ -148,7 +170,15 @@ async fn the_committee_file_fixes_the_contract_before_anyone_deploys_it() {
                     --ledger-url http://127.0.0.1:0 --chain-id";
     run(dir, 0, &format!("{assemble} {}", Anvil::CHAIN_ID)).await;
     run(dir, 0, &format!("{assemble} 31338 --out elsewhere.json")).await;
-    run(dir, 0, "setup check --dir a --committee committee.json").await;
+    let checked = run(dir, 0, "setup check --dir a --committee committee.json").await;
+    // A node's URL may hold a provider's key.
+    let flags = format!(
+        "--fingerprint {} --ethereum-url {}",
+        checked["fingerprint"].as_str().unwrap(),
+        chain.url()
+    );
+    run(dir, 0, &format!("setup join --dir a --committee committee.json {flags}")).await;
+    assert_eq!(fs::metadata(dir.join("a/member.toml")).unwrap().mode() & 0o077, 0);
 
     let account = run(dir, 0, "ethereum key gas.key").await;
     let deploy = format!("ethereum deploy --ethereum-key gas.key --ethereum-url {}", chain.url());
