@@ -101,6 +101,8 @@ declare -A runs=(
              archive_down,ledger_restore_from_nothing,archive_loses_chunks,archive_power_all,away,ledger_restore_from_a_backup,archive_feeds_a_wiped_member,chaos,power_ledger,ledger_restore_from_nothing,rollback,archive_power_all"
   [ethereum]="$archived --seconds 270 --round-seconds 3 --anvil ${ANVIL:-$anvil} --falsify ethereum --episodes
               chain_reorg,ledger_kill,chain_stall,cut_from_ledger,silence,archive_power_all,chain_freeze,wipe,away,rollback,power_ledger,chain_reorg,hunt_leaders,follower_wipe,archive_down"
+  [providers]="$archived --seconds 270 --round-seconds 3 --anvil ${ANVIL:-$anvil} --episodes
+               provider_limits,provider_gas_spike,silence,provider_late_finality,chain_reorg,follower_wipe,provider_gas_spike,chain_stall"
 
   # Wallets, streams, a feed of senders and auditors' receipts. They need sdk/python/build.sh.
   [customers]="$customers $brisk --episodes
@@ -141,8 +143,8 @@ status=0
 for name; do
   echo "== $name"
   result=0
-  "$here/run.py" --larkspur "$larkspur" --byzantine "$larkspur-byzantine" --tools "$tools" --out "$out/$name" \
-    ${SEED:+--seed "$SEED"} ${runs[$name]:?no such run} || result=$?
+  "$here/run.py" --larkspur "$larkspur" --byzantine "$larkspur-byzantine" --provider "$larkspur-provider" \
+    --tools "$tools" --out "$out/$name" ${SEED:+--seed "$SEED"} ${runs[$name]:?no such run} || result=$?
   if [[ $name != control ]]; then
     ((result == 0)) || status=$result
   elif grep -q '^BROKEN p2_settles_there' <("$here/summary.py" "$out/$name"); then

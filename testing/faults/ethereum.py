@@ -1,7 +1,8 @@
 """A network that settles on a local Ethereum chain (--anvil), and the episodes for it.
 
 The ledger's host runs anvil, and a watcher that posts and serves proofs. Faults of the ledger hit
-that watcher. The player reads the contract itself, and tells the audit what was final, and when.
+that watcher. Nodes reach anvil through larkspur-provider, which plays a provider's faults.
+The player makes the blocks, reads the contract, and tells the audit what was final, and when.
 """
 
 # The rest of the player has no annotations.
@@ -23,17 +24,26 @@ from cluster import Cluster
 from node import ADMIN_PORT, BASE_PORT
 from system import http, now_ms, sh
 
-CHAIN_ID, RPC_PORT = 31337, BASE_PORT + 3
+CHAIN_ID, RPC_PORT, PROVIDER_PORT = 31337, BASE_PORT + 3, BASE_PORT + 4
 BLOCK_SECONDS = 1
 # Two epochs make a block final.
 EPOCH_BLOCKS = 2
 FORCE_GAS, GAS_A_BYTE = 1_000_000, 100
 FORCE_PAUSE_SECONDS = 0.2
+GWEI = 10**9
 NO_DIGEST = "0" * 64
 
 
 def word(number: int) -> str:
     return f"{number:064x}"
+
+
+def post(url: str, body: object) -> bytes:
+    request = urllib.request.Request(
+        url, json.dumps(body).encode(), {"Content-Type": "application/json"}
+    )
+    with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request) as response:
+        return bytes(response.read())
 
 
 class EthereumCluster(Cluster):
@@ -42,11 +52,10 @@ class EthereumCluster(Cluster):
 
     def rpc(self, method: str, *parameters: Any) -> Any:
         """Waits while the node is frozen."""
-        body = json.dumps({"jsonrpc": "2.0", "id": 1, "method": method, "params": parameters})
-        headers = {"Content-Type": "application/json"}
-        request = urllib.request.Request(self.rpc_url, body.encode(), headers)
-        with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request) as response:
-            answer = json.load(response)
+        call = {"jsonrpc": "2.0", "id": 1, "method": method, "params": parameters}
+        # Anvil loses blocks if it mines during a reorganisation.
+        with self.chain_lock:
+            answer = json.loads(post(self.rpc_url, call))
         assert "error" not in answer, f"{method}: {answer}"
         return answer["result"]
 
@@ -54,16 +63,31 @@ class EthereumCluster(Cluster):
     def rpc_url(self) -> str:
         return f"http://{self.ledger.ip}:{RPC_PORT}"
 
+    @property
+    def provider_url(self) -> str:
+        return f"http://{self.ledger.ip}:{PROVIDER_PORT}"
+
+    def provide(self, **faults: object) -> None:
+        """Replaces the faults of everyone's provider, and so empties its pool."""
+        post(f"{self.provider_url}/faults", faults)
+
     def choose_ledger(self, net: Path) -> None:
         """Keeps the addresses and settings of `init`, and follows docs/operate/ethereum.md."""
         self.anvil = self.ledger.spawn(
             self.args.anvil,
             *(f"--host={self.ledger.ip}", f"--port={RPC_PORT}", f"--chain-id={CHAIN_ID}"),
-            *(f"--block-time={BLOCK_SECONDS}", f"--slots-in-an-epoch={EPOCH_BLOCKS}"),
+            *("--no-mining", f"--slots-in-an-epoch={EPOCH_BLOCKS}"),
             *("--prune-history=128", "--hardfork=osaka", "--quiet"),
         )
         while not http(self.rpc_url)[0]:
             assert self.anvil.poll() is None, "anvil did not start"
+            time.sleep(0.05)
+        self.chain_lock, self.is_mining = threading.RLock(), True
+        threading.Thread(target=self._mine, daemon=True).start()
+        listen = f"--listen={self.ledger.ip}:{PROVIDER_PORT}"
+        provider = self.ledger.spawn(self.args.provider, listen, f"--chain={self.rpc_url}")
+        while not http(self.provider_url)[0]:
+            assert provider.poll() is None, "larkspur-provider did not start"
             time.sleep(0.05)
 
         def larkspur(*words: Any) -> Any:
@@ -78,7 +102,7 @@ class EthereumCluster(Cluster):
             shutil.rmtree(home)
             addresses = [f"--peer-address={entry['peer_address']}", f"--url={entry['url']}"]
             larkspur("setup", "member", f"--dir={home}", f"--name={entry['name']}", *addresses)
-            (home / "member.toml").write_text(f'ethereum_url = "{self.rpc_url}"\n{settings}')
+            (home / "member.toml").write_text(f'ethereum_url = "{self.provider_url}"\n{settings}')
         file.unlink()
         shutil.rmtree(net / "ledger")
         chain = [f"--chain-id={CHAIN_ID}", f"--round-seconds={self.args.round_seconds:g}"]
@@ -86,9 +110,8 @@ class EthereumCluster(Cluster):
         larkspur("setup", "committee", *entries, *chain, url, f"--out={file}", *self.args.init)
         self.contract = json.loads(file.read_text())["ledger"]["contract"]
 
-        poster = larkspur("ethereum", "key", net / "poster.key")["address"]
-        self.rpc("anvil_setBalance", poster, hex(10**22))
-        self.rpc("evm_mine")
+        self.poster = larkspur("ethereum", "key", net / "poster.key")["address"]
+        self.rpc("anvil_setBalance", self.poster, hex(10**22))
         larkspur("ethereum", "deploy", committee, node, f"--ethereum-key={net}/poster.key")
         for home in homes:
             flags = [f"--dir={home}", committee]
@@ -102,7 +125,7 @@ class EthereumCluster(Cluster):
         threading.Thread(target=self._watch_rounds, daemon=True).start()
 
     def ledger_command(self, larkspur: str, net: Path) -> list[str]:
-        node = f"--ethereum-url={self.rpc_url}"
+        node = f"--ethereum-url={self.provider_url}"
         self.follower.command.append(node)
         return [
             *(larkspur, "watch", f"--committee={self.committee}"),
@@ -111,15 +134,15 @@ class EthereumCluster(Cluster):
             f"--listen=0.0.0.0:{BASE_PORT + 2}",
         ]
 
-    def _finalized_block(self) -> Any:
-        """After a reorganisation anvil may lack a block. We then wait for the next."""
-        while not (block := self.rpc("eth_getBlockByNumber", "finalized", False)):
-            time.sleep(0.1)
-        return block
+    def _mine(self) -> None:
+        while not self.is_over:
+            if self.is_mining:
+                self.rpc("evm_mine")
+            time.sleep(BLOCK_SECONDS - time.monotonic() % BLOCK_SECONDS)
 
     def _read(self, function: str, argument: str) -> str:
         call = {"to": self.contract, "data": self.selectors[function] + argument}
-        return str(self.rpc("eth_call", call, self._finalized_block()["number"])[2:])
+        return str(self.rpc("eth_call", call, "finalized")[2:])
 
     def _watch_rounds(self) -> None:
         number, absent_ms = 1, now_ms()
@@ -154,7 +177,7 @@ class EthereumCluster(Cluster):
             self._collect_slots(waiting)
 
     def _collect_slots(self, waiting: dict[int, str]) -> None:
-        block = self._finalized_block()
+        block = self.rpc("eth_getBlockByNumber", "finalized", False)
         if block["hash"] == self.collected_at:
             return
         self.collected_at = block["hash"]
@@ -170,11 +193,11 @@ class EthereumCluster(Cluster):
 class EthereumEpisodes(ArchiveEpisodes):
     def chain_stall(self) -> None:
         """No block is made, so nothing becomes final. Meanwhile all members lose power."""
-        self.c.rpc("evm_setIntervalMining", 0)
+        self.c.is_mining = False
         self._wait(2)
         self.power_members()
         self._wait()
-        self.c.rpc("evm_setIntervalMining", BLOCK_SECONDS)
+        self.c.is_mining = True
 
     def chain_freeze(self) -> None:
         """Everyone's Ethereum node takes calls and answers none. Meanwhile f members restart."""
@@ -185,17 +208,44 @@ class EthereumEpisodes(ArchiveEpisodes):
         self.c.anvil.send_signal(signal.SIGCONT)
 
     def chain_reorg(self) -> None:
-        """Blocks that are not final give way to empty ones, again and again."""
-        rpc = self.c.rpc
+        """Blocks that are not final give way to empty ones, while the chain goes on."""
+        rpc, final = self.c.rpc, {"fromBlock": "0x0", "toBlock": "finalized"}
         for _ in range(3):
-            rpc("evm_setIntervalMining", 0)
-            time.sleep(0.3)
-            rpc("evm_mine")  # This waits for a block that is still being mined.
-            final = {"fromBlock": "0x0", "toBlock": "finalized"}
-            events = rpc("eth_getLogs", final)
-            rpc("anvil_reorg", self.random.randrange(1, 2 * EPOCH_BLOCKS), [])
-            assert rpc("eth_getLogs", final) == events, "anvil has changed a finalized block"
-            # It has also put its clock back.
-            rpc("evm_setTime", int(time.time()))
-            rpc("evm_setIntervalMining", BLOCK_SECONDS)
+            with self.c.chain_lock:
+                events = rpc("eth_getLogs", final)
+                rpc("anvil_reorg", self.random.randrange(1, 2 * EPOCH_BLOCKS), [])
+                assert rpc("eth_getLogs", final) == events, "anvil has changed a finalized block"
+                # It has also put its clock back.
+                rpc("evm_setTime", int(time.time()))
             self._wait(self.random.uniform(0.5, 1.5))
+
+    def provider_limits(self) -> None:
+        """The provider limits calls, and has a backend that lags. A member is wiped."""
+        self.c.provide(
+            throttles_every=7, max_search_blocks=2, refuses_searches=[5, "try later"], lag_blocks=3
+        )
+        self._wait()
+        self.wipe()
+        self._wait(2)
+        self.c.provide()
+
+    def provider_late_finality(self) -> None:
+        """Finality stalls, and its state is dropped. All members and the watcher lose power."""
+        number = int(self.c.rpc("eth_getBlockByNumber", "finalized", False)["number"], 16)
+        self.c.provide(finalized_block=number, lacks_finalized_state=True)
+        self._wait()
+        self.power_members()
+        self.power_ledger()
+        self.c.provide()
+
+    def provider_gas_spike(self) -> None:
+        """Gas costs more than the node says. The watcher restarts, and its post is dropped."""
+        base_fee, tip = self.random.choice([(50, 15), (30, 60), (200, 1)])
+        self.detail = f"{base_fee} + {tip} gwei"
+        pool = {"account": self.c.poster, "suggested_tip": GWEI}
+        self.c.provide(pool=pool | {"base_fee": base_fee * GWEI, "going_tip": tip * GWEI})
+        self._wait()
+        self.power_ledger()
+        self.c.provide(pool=pool | {"base_fee": GWEI})
+        self.chain_reorg()
+        self.c.provide()

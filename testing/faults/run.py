@@ -38,6 +38,7 @@ def parse_arguments():
     flag("--byzantine", type=path, help="larkspur-byzantine, which --attacks needs")
     flag("--released", type=path, help="the larkspur that starts the network, for the episodes `long_upgrade...`")
     flag("--anvil", type=path, help="settles on a local Ethereum chain, for the episodes `chain_...`; one recorder")
+    flag("--provider", type=path, help="larkspur-provider, which --anvil needs, for the episodes `provider_...`")
     flag("--sdk-python", help="an interpreter that has the Python SDK, to run customers with")
     flag("--falsify", help="the test of testing/audit/tests/mutated to run on the record, as a check of the check")
     flag("--seed", type=int, default=random.randrange(1 << 30), help="repeats the faults, though not the timing")

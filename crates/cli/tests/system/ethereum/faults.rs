@@ -1,6 +1,10 @@
 //! Faults of the chain, its nodes and the posters, under load. None may move a pre-confirmation.
 
-use std::{path::Path, process::Stdio, time::Duration};
+use std::{
+    path::Path,
+    process::Stdio,
+    time::{Duration, UNIX_EPOCH},
+};
 
 use larkspur_client::{Code, Error, EthereumNode, Inclusion, Key, MemberStatus, Route};
 use larkspur_ethereum::{Account, Ethereum};
@@ -9,7 +13,7 @@ use larkspur_harness::{
     faults::{Action, Target},
 };
 use larkspur_proof::{
-    Error::NotOnChain, Height, MemberId, Round, Transaction, TransactionDraft, Via,
+    Error::NotOnChain, Height, MemberId, Round, Transaction, TransactionDraft, Via, codec::Codec,
 };
 use serde_json::{Value, json};
 use tokio::process::Command;
@@ -177,6 +181,36 @@ async fn posts_and_forced_transactions_that_are_reorganised_away_are_sent_again(
     stage.finish().await;
 }
 
+/// Blocks keep coming, and nobody is given time to see one before it gives way.
+#[tokio::test]
+async fn no_event_of_a_final_round_is_lost_while_the_chain_keeps_reorganising() {
+    // A block is final under 20 others.
+    let stage = Stage::start(on_ethereum(4)).await;
+    let (miner, _mining) = Miner::take_over(chain(&stage)).await;
+    let (paying, miner) = (stage.till.keep_paying(), miner.lock().await);
+    let reorganising = async {
+        for depth in [1, 3, 2].repeat(4) {
+            for _ in 0..5 {
+                miner.mine().await;
+            }
+            call(&stage, "anvil_reorg", json!([depth, []])).await;
+        }
+        drop(miner);
+    };
+    let exits = [(); 3].map(|()| ledger_only(&stage));
+    let [a, b, c] = exits.each_ref().map(|exit| force(&stage, exit));
+    tokio::join!(reorganising, a, b, c);
+    settle_a_payment(&stage).await;
+    let mut forced = 0;
+    for round in (1..=final_round(&stage).await.0).map(Round) {
+        let inbox = stage.cluster.ethereum().unwrap().inbox(round).await.unwrap();
+        forced += inbox.unwrap().round.header.forced;
+    }
+    assert_eq!((forced, watcher_metric(&stage, "alarms").await), (3, Some(0)));
+    drop(paying);
+    stage.finish().await;
+}
+
 #[tokio::test]
 async fn settlement_outlasts_an_empty_account_a_stuck_post_a_killed_poster_and_a_rival() {
     let mut stage = Stage::start(on_ethereum(1)).await;
@@ -338,6 +372,50 @@ async fn a_member_whose_node_lies_fools_no_client_and_stops_serving_until_its_no
     nodes[3].show(chain(&stage));
     drop(paying);
     stage.finish().await;
+}
+
+/// The watcher dies before a round is due. The test closes the only ones, on two chains of its own.
+#[tokio::test]
+async fn a_member_whose_node_lies_about_the_round_of_its_log_stops_serving_and_never_shows_that() {
+    let mut stage = Stage::start(on_ethereum(120)).await;
+    stage.cluster.kill_ledger().await;
+    let (nodes, logs) = (own_nodes(&mut stage).await, tempfile::tempdir().unwrap());
+    let with_round_1 = async |seconds_ago: u64| {
+        let chain =
+            Anvil::start(ANVIL.as_ref(), 0, Duration::from_secs(1), logs.path()).await.unwrap();
+        let (miner, mining) = Miner::take_over(&chain).await;
+        let set_back = async |seconds: u64| {
+            let (miner, now) = (miner.lock().await, UNIX_EPOCH.elapsed().unwrap().as_secs());
+            miner.mine().await;
+            chain.call("evm_setTime", json!([now - seconds])).await.unwrap();
+            chain.fund(forcer(&stage).address(), 1).await.unwrap();
+        };
+        let node = Ethereum::new(&chain.url(), stage.cluster.committee().clone()).unwrap();
+        let node = node.paying_from(forcer(&stage));
+        set_back(9_000).await;
+        node.deploy().await.unwrap();
+        set_back(seconds_ago).await;
+        within("round 1 is final", node.close(Round(1))).await.unwrap();
+        (chain, mining, node.newest().await.unwrap().unwrap().unsigned().to_bytes())
+    };
+    let (honest, lying) = (with_round_1(0).await, with_round_1(1_000).await);
+    nodes.iter().for_each(|node| node.show(&honest.0));
+    until("the log absorbs it", async || absorbed(&stage).await == Round(1)).await;
+    let is_in_round_1 = |it: &MemberStatus| {
+        it.certified.as_ref().is_some_and(|certified| certified.header.round() == Round(1))
+    };
+    stage.status_once(MemberId(3), "absorbs it", is_in_round_1).await;
+
+    nodes[3].show(&lying.0);
+    let refuses_with = async |code| {
+        let Some(status) = stage.cluster.status(MemberId(3)).await else { return false };
+        assert_ne!(status.final_round, lying.2);
+        status.refusing.map(|it| larkspur_api::Refusal::from(it).code) == code
+    };
+    until("it finds the lie", async || refuses_with(Some(Code::LedgerMismatch)).await).await;
+    stage.till.confirm(1).await;
+    nodes[3].show(&honest.0);
+    until("it serves again", async || refuses_with(None).await).await;
 }
 
 #[tokio::test]
