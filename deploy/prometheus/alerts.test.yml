@@ -274,6 +274,18 @@ tests:
             exp_annotations: *waits-for-archives
   - interval: 1m
     input_series:
+      - { series: 'larkspur_follower_waits_for_history{instance="bad"}', values: 1x60 }
+      - { series: 'larkspur_waits_for_history{instance="good"}', values: 0x6 1x3 0x50 }
+    alert_rule_test:
+      - alertname: LarkspurWaitsForHistory
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: { instance: bad, severity: warning }
+            exp_annotations:
+              summary: This node waits for history that nobody gives it.
+              runbook: runbook.md#an-archive
+  - interval: 1m
+    input_series:
       - { series: 'larkspur_quorum_lost{instance="bad"}', values: 1x60 }
       - { series: 'larkspur_quorum_lost{instance="good"}', values: 0x60 }
     alert_rule_test:

@@ -100,6 +100,13 @@ groups:
         annotations:
           summary: This node cannot prune, as too few archives have a batch.
           runbook: runbook.md#an-archive
+      - alert: LarkspurWaitsForHistory
+        expr: larkspur_waits_for_history == 1 or larkspur_follower_waits_for_history == 1 or larkspur_watcher_waits_for_history == 1 or (larkspur_ledger_catching_up == 1 and changes(larkspur_ledger_posted_height[2m]) == 0)
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: This node waits for history that nobody gives it.
+          runbook: runbook.md#an-archive
       - alert: LarkspurCannotReachLedger
         expr: larkspur_reaches_ledger == 0
         for: 5m

@@ -7,6 +7,7 @@ pub mod fetch;
 pub mod handover;
 pub mod peers;
 pub mod refetch;
+pub mod stall;
 
 use std::{convert::Infallible, path::Path, sync::Arc, time::Duration};
 

@@ -102,7 +102,9 @@ fn backend(config: &Config) -> Result<Box<dyn Backend + Send>> {
     };
     let url = config.ethereum_url.as_ref().context("this network settles on Ethereum");
     let url = url.advise("set ethereum_url to your own node in the member's configuration")?;
-    Ok(Box::new(open_node(url, &committee)?))
+    let archives =
+        config.open_archives(&committee).advise("correct `archives` in the configuration")?;
+    Ok(Box::new(open_node(url, &committee)?.with_archives(archives)))
 }
 
 /// Replaces this process with the staged binary, which keeps its number and its arguments (N13).

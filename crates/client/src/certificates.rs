@@ -35,6 +35,23 @@ impl Certificates {
         self.oldest_open_epoch.fetch_max(epoch, Relaxed);
     }
 
+    /// Goes on after a rival closing proof, if [`Self::note_settled_before`] has since decided its epoch.
+    pub async fn resume_if_decided(&self) {
+        let rival_epoch = self.read(|it| Some(it.rivals()?.first.certified.header().epoch));
+        if rival_epoch.is_none_or(|it| it >= self.oldest_open_epoch.load(Relaxed)) {
+            return;
+        }
+        let (mut verifier, known) = (self.checking.clone().lock_owned().await, self.known.clone());
+        off_thread(move || {
+            let mut resumed = Committees::from(verifier.committees().pinned().clone());
+            if resumed.learn_file(verifier.committees().closing_proofs()).is_ok() {
+                *verifier = Verifier::new(resumed);
+                known.send_replace(verifier.clone());
+            }
+        })
+        .await;
+    }
+
     pub(crate) fn are_of(&self, committee: &Committee) -> bool {
         self.read(|known| known.pinned().fingerprint() == committee.fingerprint())
     }

@@ -158,15 +158,23 @@ impl Client {
         Ok(!inbox.entries.slot(slot.offset).is_some_and(Transaction::is_ledger_only))
     }
 
+    /// A node may have dropped the round's events. The follower's proof needs only the round's digest.
+    async fn ledger_only_inclusion(&self, id: TxId) -> Result<Option<Inclusion>, Error> {
+        match self.forced_inclusion(id).await {
+            Ok(found) => Ok(found.map(|it| it.forced)),
+            Err(error) => {
+                let served = self.ledger_inclusion(Key::Id(id)).await.ok().flatten();
+                served.map(Some).ok_or(error)
+            }
+        }
+    }
+
     /// Fate on Ethereum (U6). The contract knows what was forced, but only a follower knows the log.
     pub(crate) async fn fate_on_ethereum(&self, transaction: &Transaction) -> Result<Fate, Error> {
         let (id, node, options) = (*transaction.id(), self.node()?, &self.network.options);
         // The round comes first, so that the look-up sees at least what that settled.
         let (round, inclusion) = if transaction.is_ledger_only() {
-            (
-                node.newest().await?.map(RoundHeader::unsigned),
-                self.forced_inclusion(id).await?.map(|it| it.forced),
-            )
+            (node.newest().await?.map(RoundHeader::unsigned), self.ledger_only_inclusion(id).await?)
         } else if options.is_own_follower && options.ledger_url.is_some() {
             let status = self.ledger_status().await;
             match self.ledger_inclusion(Key::Id(id)).await? {

@@ -1,6 +1,6 @@
 //! Reading the log from an archive, which is trusted no more than any other source.
 
-use std::{convert::Infallible, future, pin::pin, sync::Arc, time::Duration};
+use std::{future, pin::pin, sync::Arc, time::Duration};
 
 use futures::{
     FutureExt, Stream, StreamExt, TryStreamExt,
@@ -24,7 +24,7 @@ const CHUNKS_AT_ONCE: usize = 4;
 /// The upstream may be silent for this many poll intervals before `read_archive` is asked again.
 const SILENT_POLLS: u32 = 10;
 /// The same for the follower's own archive. That may hold the losing side of a fork, so it comes last.
-const STALL: Duration = Duration::from_secs(10);
+pub const STALL: Duration = Duration::from_secs(10);
 /// The pause between two warnings of one stall.
 const WARNING_PAUSE: Duration = Duration::from_secs(60);
 
@@ -58,7 +58,7 @@ async fn until_upstream_has(shared: &Shared, height: Height) {
     }
 }
 
-/// Resolves if, after a while, an archive has the next batch, and warns until then. Drop it when the
+/// Resolves if, after a while, an archive has the next batch. Drop it when the
 /// upstream gives one.
 pub async fn until_archive_has(shared: &Shared, next: Height) -> &Archive {
     let config = &shared.config;
@@ -68,7 +68,6 @@ pub async fn until_archive_has(shared: &Shared, next: Height) -> &Archive {
     tokio::select! {
         archive = poll(shared, other, next, silence) => archive,
         archive = poll(shared, own, next, STALL) => archive,
-        never = warn_of_stall(shared, next) => match never {},
     }
 }
 
@@ -88,25 +87,6 @@ async fn poll<'a>(
             }
             _ => {}
         }
-    }
-}
-
-async fn warn_of_stall(shared: &Shared, next: Height) -> Infallible {
-    sleep(STALL).await;
-    loop {
-        // The settled log stands still for a whole round.
-        let settled = shared.final_round.read().as_ref().map(|it| it.header.settled_height);
-        if shared.config.upstream != Upstream::Ledger || settled.is_none_or(|it| it >= next) {
-            let config = &shared.config;
-            tracing::warn!(
-                height = next.0,
-                sources = shared.sources.read().urls.join(" "),
-                ledger = config.committee.file().ledger.url,
-                archives = config.archive.iter().chain(&config.read_archive).count(),
-                "the log stands still: no source, ledger or archive has given the next batch"
-            );
-        }
-        sleep(WARNING_PAUSE).await;
     }
 }
 

@@ -120,6 +120,10 @@ impl Shared {
                 self.off_thread(|shared| shared.report_conflict(rivals)).await?;
                 has_reported = true;
             }
+            if known.rivals().is_some() {
+                self.let_the_ledger_decide().await?;
+            }
+            has_reported &= self.known().rivals().is_some();
             if known.newest().epoch() > epoch {
                 return Ok(known.newest().clone());
             }

@@ -118,9 +118,11 @@ async fn check_submitted(
 }
 
 async fn readyz(State(shared): State<Arc<Shared>>) -> impl IntoResponse {
-    match shared.trouble() {
-        None => (StatusCode::OK, "ok\n".to_owned()),
-        Some(why) => (StatusCode::SERVICE_UNAVAILABLE, format!("{}\n", why.code)),
+    let stall = shared.stall.lock().as_ref().map(|it| format!("{it}\n")).unwrap_or_default();
+    match shared.trouble().map(|why| why.code) {
+        None => (StatusCode::OK, format!("ok\n{stall}")),
+        Some(Code::Fork) => (StatusCode::SERVICE_UNAVAILABLE, format!("{}\n", Code::Fork)),
+        Some(code) => (StatusCode::SERVICE_UNAVAILABLE, format!("{code}\n{stall}")),
     }
 }
 
@@ -147,6 +149,11 @@ async fn metrics(State(shared): State<Arc<Shared>>) -> Result<impl IntoResponse,
         ("log_timestamp_seconds", "Log time of the newest batch", tip.log_time_ms / 1_000),
         ("checked_round", "The last round checked in full", shared.checked_round.load(Relaxed)),
         ("ready", "1 while it is in sync and has no alarm", shared.trouble().is_none().into()),
+        (
+            "waits_for_history",
+            "1 while it lacks a batch or round",
+            shared.stall.lock().is_some().into(),
+        ),
         ("feeds", "Open feeds", shared.feeds.used() as u64),
         ("members_answering", "Sources that answer", shared.answering.lock().len() as u64),
         ("held_preconfirmations", "Handed in, and ahead of the chain", shared.held.len() as u64),

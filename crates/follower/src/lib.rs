@@ -25,6 +25,7 @@ mod rounds;
 mod settled;
 mod shared;
 mod slots;
+mod stall;
 
 use std::{convert::Infallible, sync::Arc};
 
@@ -101,6 +102,7 @@ impl Follower {
         let mut tasks = vec![
             shared.watch_sources().boxed(),
             repair.map(Ok).boxed(),
+            stall::watch(&shared, writer.repairer()).map(Ok).boxed(),
             chain::follow(&shared, writer, ids, validator).boxed(),
             shared.poll_ledger().boxed(),
             shared.check_absorbed_rounds().boxed(),

@@ -1,8 +1,9 @@
 //! Epochs that the ledger has settled to their end. Their keys may leak, so nothing that those keys
 //! sign may stop a follower: neither a fork, nor a rival closing proof.
 
-use std::fs;
+use std::{fs, sync::Arc};
 
+use futures::future::join_all;
 use larkspur_proof::Header;
 
 use crate::{error::Error, files, shared::Shared};
@@ -23,6 +24,27 @@ impl Shared {
             files::write(&self.config.data, FILE_NAME, &closing.0)?;
             self.retire_before(epoch);
         }
+        Ok(())
+    }
+
+    /// A rival closing proof stops the log, so that may never reach the settled header. Anyone's
+    /// copy of that header names the closing header that won.
+    pub(crate) async fn let_the_ledger_decide(self: &Arc<Self>) -> Result<(), Error> {
+        let (known, round) = (self.known(), self.final_round.read().clone());
+        let sources = [self.sources.read().all(), vec![self.archive.clone()]].concat();
+        let Some(round) = round.map(|it| it.header) else { return Ok(()) };
+        let calls =
+            Vec::from_iter(sources.iter().map(|it| it.certified_in(round.settled_height, &known)));
+        let headers = join_all(calls).await;
+        let settled =
+            headers.into_iter().flatten().find(|it| it.header.digest() == round.settled_digest);
+        if let Some(settled) = settled
+            && let Some((_, winner)) = settled.header.epoch_of_child()
+            && known.closings_from(0).iter().any(|it| it.header().digest() == winner)
+        {
+            self.off_thread(move |shared| shared.note_settled(&settled.header)).await?;
+        }
+        self.certificates.resume_if_decided().await;
         Ok(())
     }
 

@@ -69,7 +69,9 @@ impl Shared {
         loop {
             // A round that was read any sooner may be from a copy that has since been abandoned (G22c).
             self.tip_when(|tip| tip.round() >= round).await;
+            self.awaited_round.store(round.0, Relaxed);
             let inbox = self.ledger.rounds(round).next().await.expect("the stream never ends");
+            self.awaited_round.store(0, Relaxed);
             let (settled, closed_ms) =
                 (inbox.round.header.settled_height, inbox.round.header.closed_ms);
             let check = move |shared: &Self| {

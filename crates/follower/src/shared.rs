@@ -68,6 +68,10 @@ pub struct Shared {
     pub checked_round: AtomicU64,
     /// When that round closed.
     pub checked_closed_ms: AtomicU64,
+    /// The absorbed round that it is reading from the ledger, or 0.
+    pub awaited_round: AtomicU64,
+    /// What it has been waiting for without progress, and whom it has asked.
+    pub stall: Mutex<Option<String>>,
 }
 
 impl Shared {
@@ -120,6 +124,8 @@ impl Shared {
             answering: Mutex::default(),
             checked_round: AtomicU64::default(),
             checked_closed_ms: AtomicU64::default(),
+            awaited_round: AtomicU64::default(),
+            stall: Mutex::default(),
             config,
         })
     }

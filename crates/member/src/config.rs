@@ -285,10 +285,7 @@ impl Config {
     }
 
     /// It makes no request, so an archive that is down does not keep the member from starting.
-    pub(crate) fn open_archives(
-        &self,
-        committee: &Arc<Committee>,
-    ) -> Result<Archives, LocationError> {
+    pub fn open_archives(&self, committee: &Arc<Committee>) -> Result<Archives, LocationError> {
         let open = |url: &String| {
             let store =
                 url.parse::<Location>()?.open(Access::Await, |it| std::env::var(it).ok())?;

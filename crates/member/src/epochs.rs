@@ -16,6 +16,7 @@ use larkspur_api::{
     Channel, Code, MAX_CLOSINGS_BYTES, Refusal,
     v1::{ClosingsRequest, epochs_client::EpochsClient},
 };
+pub use larkspur_base::peers::dial;
 use larkspur_proof::{ClosingProof, Committee, Committees};
 use larkspur_protocol::Halt;
 use larkspur_store::Reader;
@@ -173,14 +174,6 @@ impl Epochs {
             (self.known().newest().epoch() > after).then_some(())?;
         }
     }
-}
-
-/// A connection that is closed when it is dropped.
-pub async fn dial(url: String) -> Result<Channel, Refusal> {
-    // For `https`, this reads the system's roots from the disk.
-    let channel = spawn_blocking(move || larkspur_api::channel(&url)).await;
-    let channel = channel.map_err(|_| Code::ShuttingDown)?;
-    channel.map_err(|error| Refusal::new(Code::Unreachable, error.to_string()))
 }
 
 /// One page of the closing proofs that `source` has from epoch `after` on. They are not verified.

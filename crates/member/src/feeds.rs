@@ -144,7 +144,11 @@ impl Batches for Feeds {
         if self.known.last_closing().is_none_or(|closing| closing.header().height < from) {
             return self.ledger.read(from, count);
         }
-        self.follow(from, count).map(|batch| Ok(Batch::clone(&batch))).boxed()
+        let members = Vec::from_iter(peers::holders(&self.known, from)).join(", ");
+        let asked = format!("asked the ledger, any archives, {members}");
+        let failure = stream::iter([Err(Refusal::new(Code::NotFound, asked))]);
+        let batches = self.follow(from, count).map(|batch| Ok(Batch::clone(&batch)));
+        batches.chain(failure).take(count as usize).boxed()
     }
 }
 

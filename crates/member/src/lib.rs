@@ -28,6 +28,7 @@ mod run;
 mod serving;
 mod sizing;
 mod stages;
+mod stall;
 mod status;
 mod tasks;
 mod upgrade;

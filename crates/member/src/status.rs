@@ -77,6 +77,8 @@ pub struct Status {
     pub is_quorum_recovering: bool,
     /// Whether it has less than `min_free_disk_mib` free.
     pub is_disk_full: bool,
+    /// What it has been waiting for without progress, and whom it has asked.
+    pub stall: Option<String>,
     /// Its view.
     pub view: u64,
     /// Who leads that view.
@@ -107,6 +109,7 @@ impl Status {
             waits_for_ledger: false,
             is_quorum_recovering: false,
             is_disk_full: false,
+            stall: None,
             view: 0,
             leader: MemberId(0),
             connected: MemberSet::default(),

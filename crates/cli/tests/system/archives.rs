@@ -15,7 +15,7 @@ use crate::{
     followers::start_follower,
     old_ledger::{ledger_with, restore, save, start_ledger},
     settlement::{fill_files, forgetful},
-    stage::{Stage, larkspur, metric, until, within},
+    stage::{Stage, http_get, larkspur, metric, until, within},
 };
 
 /// Members that keep nothing longer than they must, and whose archive does not exist yet.
@@ -87,6 +87,42 @@ async fn members_prune_only_what_the_archive_has_and_catch_up_from_it_without_th
     };
     stage.status_once(away, "catches up", has_caught_up).await;
     stage.finish().await;
+}
+
+#[tokio::test]
+async fn a_dead_archive_does_not_fill_a_members_disk_with_what_the_stand_in_has() {
+    let [filling, roomy] = [0, 1].map(MemberId);
+    let mut options =
+        Options { may_lose_power: MemberSet::from_iter([filling]), ..forgetful(10_000) };
+    options.settings.push(Setting::new("archives", vec!["../nowhere"]));
+    let mut stage = Stage::start(options).await;
+    let disk = rustix::fs::statvfs(stage.cluster.layout().member(filling)).unwrap();
+    let free_mib = (disk.f_bavail * disk.f_frsize) >> 20;
+    stage.hit(Action::Kill, filling).await;
+    stage.configure(filling, |config| config.min_free_disk_mib = free_mib * 3 / 4);
+    stage.hit(Action::Restart, filling).await;
+    stage.cluster.wait_until_ready().await.unwrap();
+    let first = fill_files(&stage).await;
+    let status = stage.status_once(filling, "prunes", |it| it.oldest_height > first).await;
+    assert!(status.oldest_height <= stage.round().await.settled_height);
+    assert_eq!(stage.status(roomy).await.oldest_height, Height(1));
+    stage.finish().await;
+}
+
+#[tokio::test]
+async fn a_member_that_cannot_catch_up_says_what_it_lacks_and_whom_it_has_asked() {
+    let (mut stage, member) = (with_archive().await, MemberId(0));
+    stage.till.confirm(1).await;
+    for member in stage.everyone().iter() {
+        stage.hit(Action::Kill, member).await;
+    }
+    stage.hit(Action::Restart, member).await;
+    let admin = stage.config(member).admin_listen;
+    let parts = ["catching_up\n", "lacks batch", "the ledger (", "archive 1 ("];
+    let says = |text: String| parts.iter().all(|part| text.contains(part));
+    until("it says so", async || http_get(admin, "/readyz").await.is_some_and(says)).await;
+    until("it alerts", async || metric(admin, "larkspur_waits_for_history").await == Some(1)).await;
+    until("it logs", async || stage.log(member).contains("lacks batch")).await;
 }
 
 /// The ledger still proves it by its position, and never says that it is absent.

@@ -162,7 +162,7 @@ async fn members_prune_only_what_is_final_on_the_ledger() {
     }
     assert!(client.ledger_status().await.unwrap().posted_height >= unsettled);
 
-    // A member that has not seen the round cannot know that they are final.
+    // A member that is cut off from the ledger knows that they are final only from its peers.
     let (blind, seeing) = (MemberId(0), [1, 2, 3].map(MemberId));
     stage.cluster.cut_from_ledger(MemberSet::from_iter([blind])).unwrap();
     stage.hit_all(Action::LedgerResume).await;
@@ -170,7 +170,9 @@ async fn members_prune_only_what_is_final_on_the_ledger() {
         let status = stage.status_once(member, "prunes", |it| it.oldest_height > unsettled).await;
         assert!(status.oldest_height <= stage.round().await.settled_height.next());
     }
-    assert!(stage.status(blind).await.oldest_height <= unsettled);
+    let oldest =
+        stage.status_once(blind, "prunes", |it| it.oldest_height > unsettled).await.oldest_height;
+    assert!(oldest <= stage.status(blind).await.final_round.unwrap().header.settled_height.next());
     stage.finish().await;
 }
 
@@ -224,15 +226,12 @@ async fn retention_yields_to_a_filling_disk_also_on_a_member_that_alone_cannot_r
 
 /// It has no archive, and its disk has room.
 #[tokio::test]
-#[should_panic(expected = "it keeps what the others have pruned")]
-async fn known_issue_a_member_that_alone_cannot_reach_the_ledger_does_not_prune() {
+async fn a_member_that_alone_cannot_reach_the_ledger_prunes() {
     let stage = Stage::start(Options { cuttable: true, ..forgetful(10_000) }).await;
     let cut_off = MemberId(0);
     stage.cluster.cut_from_ledger(MemberSet::from_iter([cut_off])).unwrap();
     let first = fill_files(&stage).await;
     until("it warns", async || stage.log(cut_off).contains("cannot reach the ledger")).await;
     stage.status_once(MemberId(1), "prunes", |it| it.oldest_height > first).await;
-    tokio::time::sleep(std::time::Duration::from_secs(3)).await;
-    let oldest = stage.status(cut_off).await.oldest_height;
-    assert!(oldest > first, "it keeps what the others have pruned");
+    stage.status_once(cut_off, "prunes too", |it| it.oldest_height > first).await;
 }

@@ -13,5 +13,6 @@ mod merchants;
 mod readers;
 mod senders;
 mod settled;
+mod sources;
 mod stage;
 mod wallets;

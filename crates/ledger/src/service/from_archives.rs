@@ -106,6 +106,9 @@ impl Ledger {
                 }
                 below = first;
             }
+            if let Some((height, _)) = stores.wanted_below(Height(u64::MAX), 1) {
+                tracing::warn!(%height, "a batch awaits repair: asked each --archive, and the members");
+            }
             pause =
                 if stores.missing_batches() == 0 { PAUSES[0] } else { PAUSES[1].min(pause * 2) };
         }

@@ -121,5 +121,5 @@ async fn the_scrub_asks_members_that_are_leaving() {
     stage.serve(0..4, &chain);
     stage.start();
     let repaired = eventually("a repair", async || store.peek(Object::Batches(Chunk(0))).await);
-    timeout(PATIENCE, repaired).await.expect("it asks only the newest committee");
+    repaired.await;
 }

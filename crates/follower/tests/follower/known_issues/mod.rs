@@ -11,7 +11,6 @@ use larkspur_archive::{Chunk, Object};
 use larkspur_client::{Client, Code, Error, Key};
 use larkspur_follower::{Begin, Role};
 use larkspur_proof::{Committee, Height, Preconfirmation};
-use tokio::time::timeout;
 
 use crate::{
     archive::{archiving, settle_and_absorb, until_whole},
@@ -29,8 +28,8 @@ async fn assert_repairs(client: &Client, held: &Preconfirmation, complaint: &str
         Err(error) => error.code() == Some(Code::Internal),
     };
     _ = eventually("it has started", async || Some(ask().await).filter(is_answer)).await;
-    let proved = eventually("it proves it", async || ask().await.ok()?);
-    assert_eq!(*timeout(PATIENCE, proved).await.expect(complaint).id(), held.id);
+    let proved = eventually(complaint, async || ask().await.ok()?);
+    assert_eq!(*proved.await.id(), held.id);
 }
 
 #[tokio::test]
@@ -91,8 +90,7 @@ async fn the_follower_in_the_ledgers_place_repairs_a_batch() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "it stays stopped, though the ledger has chosen its side")]
-async fn known_issue_a_rival_of_an_unsettled_closing_proof_stops_a_follower_until_a_restart() {
+async fn a_rival_closing_proof_stops_a_follower_only_until_its_side_settles() {
     let (mut stage, mut chain) = Stage::new().await;
     let mut rival = chain.add(0..2).fork();
     stage.hand_over(&mut chain, 4..8).await;
@@ -108,6 +106,5 @@ async fn known_issue_a_rival_of_an_unsettled_closing_proof_stops_a_follower_unti
     stage.until_alarm("two_headers").await;
     stage.serve(0..8, chain.add(4..5));
     stage.settle(&chain).await;
-    let goes_on = timeout(PATIENCE, stage.until_height(Height(4))).await;
-    goes_on.expect("it stays stopped, though the ledger has chosen its side");
+    stage.until_height(Height(4)).await;
 }

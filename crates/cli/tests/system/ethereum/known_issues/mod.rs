@@ -12,7 +12,7 @@ use larkspur_harness::{
     layout::Setting,
 };
 use larkspur_proof::{Committee, TransactionDraft, Via};
-use tokio::{net::TcpListener, process::Command, time::timeout};
+use tokio::{net::TcpListener, process::Command};
 
 use super::{
     bare::Bare,
@@ -21,10 +21,7 @@ use super::{
     on_ethereum,
     providers::living,
 };
-use crate::{
-    known_issues::PATIENCE,
-    stage::{BINARY, Stage, until, within},
-};
+use crate::stage::{BINARY, Stage, until, within};
 
 /// A watcher posts the last batch of a committee that falls silent before the follower has that.
 #[tokio::test]
@@ -54,7 +51,7 @@ async fn a_follower_one_batch_behind_a_silent_committee_gives_a_forced_proof() {
         until_proved(force().await).await;
         let mut log = first.log();
         bare.post([log.append(1, Vec::new())], log.history.root()).await;
-        timeout(PATIENCE, until_proved(force().await)).await.expect("it gives no forced proof");
+        until_proved(force().await).await;
     };
     tokio::select! {
         Err(error) = follower.serve_ledger(settled) => panic!("{error}"),
@@ -89,12 +86,11 @@ async fn the_named_follower_that_misses_a_change_finds_the_committee() {
     let epoch = async || Some(newcomer.refresh_committees().await.ok()?.newest().epoch());
     until("the follower answers", async || epoch().await.is_some()).await;
     let finds = until("a new client finds the committee", async || epoch().await == Some(2));
-    timeout(PATIENCE, finds).await.expect("it never finds the new committee");
+    finds.await;
 }
 
 #[tokio::test]
-#[should_panic(expected = "that history is pruned")]
-async fn known_issue_a_client_cannot_get_a_round_whose_events_its_node_has_dropped() {
+async fn a_client_learns_a_fate_whose_events_its_node_has_dropped() {
     let stage = Stage::start(on_ethereum(1)).await;
     let draft = stage.client.draft(b"exit", Duration::from_secs(280));
     let exit = TransactionDraft { via: Via::Ledger, ..draft }.sign(&stage.till.key);

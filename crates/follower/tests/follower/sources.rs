@@ -1,0 +1,51 @@
+//! A follower whose sources fail it.
+
+use larkspur_archive::{
+    Archive, Chunk, Object,
+    fixtures::{Behaviour, FaultyStore},
+};
+use larkspur_follower::{Begin, Role};
+use larkspur_proof::Height;
+
+use crate::{
+    archive::{archive, archiving, fill, grow, until_metric},
+    member::Script,
+    stage::{Stage, eventually},
+};
+
+#[tokio::test]
+async fn a_follower_that_waits_says_what_it_lacks_and_whom_it_has_asked() {
+    let (mut stage, mut chain) = Stage::new().await;
+    stage.config.begin = Begin::First;
+    stage.serve(0..4, chain.add(0..1));
+    stage.start();
+    until_metric(&stage, "waits_for_history", 1).await;
+    let said = String::from_utf8(stage.http("GET /readyz", b"").await.1).unwrap();
+    let members = stage.committee.file().members.iter().map(|it| it.url.as_str());
+    for part in members.chain(["lacks batch 2", "the ledger"]) {
+        assert!(said.contains(part), "{said}");
+    }
+    stage.serve(0..4, chain.add(1..2));
+    until_metric(&stage, "waits_for_history", 0).await;
+}
+
+#[tokio::test]
+async fn a_wiped_follower_gives_up_no_history_while_an_archive_is_down() {
+    let ((mut stage, mut chain, own), other) = (archiving().await, FaultyStore::new());
+    (stage.config.role, stage.config.retention) = (Role::Follower, None);
+    let second = Archive::new(other.clone(), stage.committee.clone());
+    fill(archive(&stage), grow(&mut chain, 100)).await;
+    fill(&second, &chain).await;
+    own.poke(Object::Batches(Chunk(1)), None).await;
+    other.behave(Behaviour::Down);
+    stage.config.read_archive = Some(second);
+    let pruned = Script { chain: chain.batches.clone(), pruned: 64, ..Script::default() };
+    stage.script(0..4, pruned.clone());
+    stage.start();
+    let refused = || pruned.asked.lock().unwrap().iter().filter(|&&it| it == 33).count();
+    let has_decided = async || (refused() > 8 || stage.status().await["height"] != 0).then_some(());
+    eventually("it asks again, or begins", has_decided).await;
+    other.behave(Behaviour::Honest);
+    stage.until_height(Height(100)).await;
+    assert_eq!(stage.status().await["oldest_height"], 1);
+}
