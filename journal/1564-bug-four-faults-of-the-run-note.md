@@ -12,3 +12,8 @@
 **Cost.** A boot forgets what only the note had shown.
 
 The tester also showed what 1554 chose: with its note, an old copy still signs again a round with no slots that no witness saw.
+
+## A stale draft satisfied the note
+
+The same tester then lost a receipt that had left with no member present. The note had only its position, and one member's stale draft filled that with another transaction.
+The note now has the id too, and a catch-up rejects a draft that contradicts it (`a_stale_draft_does_not_replace_a_receipt_that_only_the_run_note_knows`).

@@ -12,7 +12,7 @@ use std::{
 };
 
 use larkspur_api::{Code, Refusal, server::Connection};
-use larkspur_proof::{Committee, FinalRound, MemberId, Position, Round};
+use larkspur_proof::{Committee, FinalRound, MemberId, Position, Round, TxId};
 use tokio::{
     sync::watch,
     time::{Instant, timeout},
@@ -217,12 +217,19 @@ impl Ledger {
         let mut released = self.release.subscribe();
         tokio::select! {
             biased;
-            _ = released.wait_for(|&it| it >= end) => {}
-            () = self.commands.closed() => return Err(Code::ShuttingDown.into()),
+            _ = released.wait_for(|&it| it >= end) => Ok(()),
+            () = self.commands.closed() => Err(Code::ShuttingDown.into()),
         }
-        if end.offset > 0 {
-            self.release.note.update(|note| note.promised = note.promised.max(end));
-        }
+    }
+
+    /// The same for the receipt or the proof of a slot, which the run note must then have (G22j).
+    pub(super) async fn until_promised(&self, id: TxId, slot: Position) -> Result<(), Refusal> {
+        self.until_released(slot.plus(1)).await?;
+        self.release.note.update(|note| {
+            if slot >= note.promised {
+                (note.promised, note.promised_id) = (slot.plus(1), Some(id));
+            }
+        });
         Ok(())
     }
 

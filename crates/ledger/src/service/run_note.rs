@@ -14,7 +14,7 @@ use std::{
 
 use bytes::Bytes;
 use larkspur_api::uptime::Uptime;
-use larkspur_proof::{Position, RoundHeader, codec::Codec, codec_of_fields};
+use larkspur_proof::{Position, RoundHeader, TxId, codec::Codec, codec_of_fields};
 use rustix::{fs::OFlags, process::geteuid};
 use tokio::time::sleep;
 
@@ -32,6 +32,8 @@ pub(super) struct Note {
     pub(super) released: Position,
     /// The slot after the last whose receipt or proof has left.
     pub(super) promised: Position,
+    /// The transaction in that last slot.
+    pub(super) promised_id: Option<TxId>,
     /// The first round that was closed under this note. It says which history the note is of.
     first_round: Option<RoundHeader>,
     /// The uptime at which the open round began.
@@ -50,6 +52,7 @@ pub(super) struct Note {
 codec_of_fields!(Note {
     released,
     promised,
+    promised_id,
     first_round,
     opened_ms,
     listened_ms,
@@ -166,7 +169,9 @@ impl Ledger {
                 // It has gone on without whatever the last run had beyond this.
                 if note.listened_ms.is_none() {
                     note.released = note.released.min(tip.written);
-                    note.promised = note.promised.min(tip.written);
+                    if note.promised > tip.written {
+                        (note.promised, note.promised_id) = Default::default();
+                    }
                 }
                 note.has_gone_on = tip.has_gone_on;
                 note.time_ms = tip.is_time_known.then(|| tip.time.carried_to(now));

@@ -566,3 +566,24 @@ async fn a_draft_that_the_last_run_went_on_without_begins_no_catch_up() {
     exchange(&ledger, &mut members[3..]).await;
     assert_eq!(ledger.metric("catching_up").await, 0);
 }
+
+/// The stale draft has another transaction in the receipt's slot, or closes the round before it.
+#[tokio::test]
+async fn a_stale_draft_does_not_replace_a_receipt_that_only_the_run_note_knows() {
+    for has_slot in [true, false] {
+        let (mut ledger, old, mut members) = attended().await;
+        let [lost, promised] = ledger.transactions();
+        if has_slot {
+            write_slot(&ledger, &lost).await
+        } else {
+            write_round(&ledger).await
+        }
+        sync(&ledger, &mut members[3..]).await;
+        ledger.keeps_run_note = true;
+        start_on(&mut ledger, &old);
+        assert_eq!(ledger.force(&promised).await, Ok(Receipt(at(1, 0))));
+        start_on(&mut ledger, &old);
+        let caught_up = timeout(3 * A_WHILE, catch_up(&ledger, &mut members)).await;
+        assert!(caught_up.is_err(), "it has gone on without the receipt");
+    }
+}

@@ -1,12 +1,7 @@
 //! Files that go missing while the store is open and idle (W21). The scrubber's first pass is over
 //! long before, and its next is ten minutes away.
 
-use std::{
-    fs,
-    os::unix::fs::MetadataExt,
-    path::Path,
-    time::{Duration, Instant},
-};
+use std::{fs, os::unix::fs::MetadataExt, path::Path, time::Duration};
 
 use larkspur_proof::Height;
 use larkspur_store::{Error, Options, Store, fixtures::FailingReads};
@@ -315,10 +310,7 @@ fn a_member_replaces_a_log_file_that_it_cannot_read() {
     let path = disks[1].file("000000000002.log");
     let (file, failing) = (fs::File::open(&path).unwrap(), FailingReads::of(&path, 0..u64::MAX));
     wait_until(|| failing.has_struck());
-    let (is_replaced, struck) =
-        (|| file.metadata().unwrap().ino() != fs::metadata(&path).unwrap().ino(), Instant::now());
-    wait_until(|| is_replaced() || struck.elapsed() > Duration::from_secs(5));
-    assert!(is_replaced(), "the unreadable file stays");
+    wait_until(|| file.metadata().unwrap().ino() != fs::metadata(&path).unwrap().ino());
 }
 
 /// Only the scrubber reads the mirror while the data directory is intact.

@@ -6,7 +6,9 @@
 use std::{collections::BTreeMap, fmt, time::Instant};
 
 use larkspur_chain::slots::is_inbox_of;
-use larkspur_proof::{Batch, FinalRound, Header, Height, Inbox, Position, Round, Transaction};
+use larkspur_proof::{
+    Batch, FinalRound, Header, Height, Inbox, Position, Round, Transaction, TxId,
+};
 
 use super::{InboxShares, Note, Writer};
 use crate::{
@@ -48,6 +50,7 @@ pub(super) struct CatchUp {
     pub(super) target: Seen,
     /// It must also come as far as the receipts of the last run (G22j).
     promised: Position,
+    promised_id: Option<TxId>,
     /// Whether it has ever come to a stop, after which it takes drafts also before the target.
     pub(super) has_had_lull: bool,
     /// Rounds that wait for earlier ones, for their transactions, or for the batches that they settle.
@@ -59,6 +62,18 @@ impl CatchUp {
     /// It does not end before this position.
     fn end(&self) -> Position {
         self.target.next_slot().max(self.promised)
+    }
+
+    /// Whether these give the slot of the last run's last receipt to another transaction.
+    fn rules_out_slots(&self, slots: &SignedSlots) -> bool {
+        (1..).zip(&slots.transactions).any(|(end, it)| {
+            slots.first.plus(end) == self.promised && self.promised_id != Some(*it.id())
+        })
+    }
+
+    /// Whether this closes that receipt's round without its slot.
+    fn rules_out_round(&self, round: &FinalRound) -> bool {
+        round.header.round == self.promised.round && round.header.forced < self.promised.offset
     }
 }
 
@@ -101,7 +116,8 @@ impl Writer {
         tracing::error!(%has, %released, "the directories are an old copy, by the run note: catching up");
         // No target is saved yet, or it would pass to a true directory that comes back beside this one.
         self.disk.is_provisional = false;
-        self.catch_up.get_or_insert_default().promised = note.promised;
+        let catch_up = self.catch_up.get_or_insert_default();
+        (catch_up.promised, catch_up.promised_id) = (note.promised, note.promised_id);
         Ok(true)
     }
 
@@ -246,7 +262,8 @@ impl Writer {
             return Ok(());
         }
         let own = &self.state.open()[first.offset as usize..];
-        let follows = self.slots.digest_before(first) == Some(slots.before);
+        let follows = self.slots.digest_before(first) == Some(slots.before)
+            && !(drafted.is_some() && self.catch_up.iter().any(|it| it.rules_out_slots(slots)));
         let Some(lacking) = slots.transactions.strip_prefix(own).filter(|_| follows) else {
             let Some((_, started_ns)) = drafted else {
                 return Err(self.disk.mark_out_of_date(format!("other slots before {next}")));
@@ -272,7 +289,9 @@ impl Writer {
         while let Some((round, drafted_by)) = self.next_round() {
             let (header, open) = (&round.header, self.state.open());
             let start = Position { round: header.round, offset: 0 };
-            let follows = self.slots.digest_before(start) == Some(header.parent);
+            let follows = self.slots.digest_before(start) == Some(header.parent)
+                && !(drafted_by.is_some()
+                    && self.catch_up.iter().any(|it| it.rules_out_round(&round)));
             let is_posted = header.settled_height <= self.state.posted().height;
             if follows && (open.len() < header.forced as usize || !is_posted) {
                 break;
