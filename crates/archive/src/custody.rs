@@ -49,7 +49,10 @@ impl Custody {
         let first = Chunk::of(last.unwrap_or_default().next());
         let this = &*self;
         let check = |chunk: Chunk| async move {
-            timeout(ARCHIVE_TIMEOUT, this.is_archived(chunk, false)).await.ok()?.then_some(chunk)
+            timeout(ARCHIVE_TIMEOUT, this.is_archived(chunk.first(), false))
+                .await
+                .ok()?
+                .then_some(chunk)
         };
         // One chunk alone at first, as most checks find nothing new.
         let later = stream::iter(first.next().0..).map(Chunk).map(check).buffered(CHECKS_AT_ONCE);
@@ -71,7 +74,7 @@ impl Custody {
     /// Waits until a leaver of `committee` may give up its copy of these settled batches. No copy
     /// of theirs may be left on a member, so it verifies the archives' data too.
     pub async fn until_kept(&mut self, committee: &Committee, heights: RangeInclusive<Height>) {
-        let last = *heights.end();
+        let (first, last) = heights.into_inner();
         if self.kept == Kept::Settled || self.archives.is_empty() {
             while self.check(committee, None).await.of_settled(last) < last {
                 if is_warning_due(&mut self.warned) {
@@ -84,7 +87,7 @@ impl Custody {
         let this = &*self;
         let wait = |chunk: Chunk| async move {
             let mut warned = Instant::now();
-            while !this.is_archived(chunk, true).await {
+            while !this.is_archived(first.max(chunk.first()), true).await {
                 if is_warning_due(&mut warned) {
                     let height = chunk.first().0;
                     tracing::warn!(height, "this member must stay up: its archives lack a chunk");
@@ -92,18 +95,19 @@ impl Custody {
                 sleep(PAUSE).await;
             }
         };
-        let chunks = stream::iter(Chunk::of(*heights.start()).0..=Chunk::of(last).0).map(Chunk);
+        let chunks = stream::iter(Chunk::of(first).0..=Chunk::of(last).0).map(Chunk);
         chunks.for_each_concurrent(CHUNKS_AHEAD, wait).await;
     }
 
-    /// The test by which members prune (X10). A certificate stands in for the node's own header.
-    async fn is_archived(&self, chunk: Chunk, reads_whole: bool) -> bool {
+    /// The test by which members prune (X10), from `from` to the end of its chunk.
+    /// A certificate stands in for the node's own header.
+    async fn is_archived(&self, from: Height, reads_whole: bool) -> bool {
         let headers = FuturesUnordered::new();
         for archive in self.archives.all.iter() {
-            headers.push(archive.verified_header(chunk.last()));
+            headers.push(archive.verified_header(Chunk::of(from).last()));
         }
         match headers.filter_map(ready).next().await {
-            Some(last) => self.archives.have(self.copies, &last, reads_whole).await,
+            Some(last) => self.archives.have(self.copies, (from, &last), reads_whole).await,
             None => false,
         }
     }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use larkspur_proof::CertifiedHeader;
+use object_store::RetryError;
 
 use crate::Object;
 
@@ -73,18 +74,33 @@ impl Fault {
 impl From<object_store::Error> for Fault {
     fn from(error: object_store::Error) -> Self {
         match error {
-            object_store::Error::NotFound { .. } => Self::Missing,
+            object_store::Error::NotFound { .. } if is_about_the_object(&error) => Self::Missing,
             error if has_s3_code(&error, "InvalidObjectState") => Self::Cold,
             error => Self::Unavailable(error.into()),
         }
     }
 }
 
+/// A gateway with no route answers 404 too, and so does S3 for a bucket that does not exist.
+fn is_about_the_object(not_found: &object_store::Error) -> bool {
+    cause::<RetryError>(not_found).is_none() || has_s3_code(not_found, "NoSuchKey")
+}
+
 /// Whether an S3 server answered with this error code.
-fn has_s3_code(error: &(dyn std::error::Error + 'static), code: &str) -> bool {
-    let mut causes = std::iter::successors(Some(error), |it| it.source());
-    let body = causes.find_map(|it| it.downcast_ref::<object_store::RetryError>()?.body());
+fn has_s3_code(error: &object_store::Error, code: &str) -> bool {
+    let body = cause(error).and_then(RetryError::body);
     body.is_some_and(|it| it.contains(&format!("<Code>{code}</Code>")))
+}
+
+/// Whether a disk failed as it does at a bad sector.
+pub(crate) fn is_io_error(error: &object_store::Error) -> bool {
+    const EIO: i32 = 5;
+    cause(error).and_then(std::io::Error::raw_os_error) == Some(EIO)
+}
+
+fn cause<T: std::error::Error + 'static>(error: &object_store::Error) -> Option<&T> {
+    let first: &(dyn std::error::Error + 'static) = error;
+    std::iter::successors(Some(first), |it| it.source()).find_map(|it| it.downcast_ref())
 }
 
 /// Names the object that a result is about.

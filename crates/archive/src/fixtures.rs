@@ -63,6 +63,8 @@ pub enum Behaviour {
 pub struct FaultyStore {
     inner: InMemory,
     behaviour: Mutex<Behaviour>,
+    unreadable: Mutex<Option<Path>>,
+    withheld: Mutex<Option<Path>>,
 }
 
 impl FaultyStore {
@@ -74,6 +76,16 @@ impl FaultyStore {
     /// Changes how it treats the requests from now on.
     pub fn behave(&self, behaviour: Behaviour) {
         *self.behaviour.lock() = behaviour;
+    }
+
+    /// Gives an object a bad sector, until it is replaced.
+    pub fn make_unreadable(&self, object: Object) {
+        *self.unreadable.lock() = Some(object.path());
+    }
+
+    /// Refuses every read of an object, as for one in cold storage.
+    pub fn withhold(&self, object: Object) {
+        *self.withheld.lock() = Some(object.path());
     }
 
     /// An object's bytes, whatever the behaviour.
@@ -129,13 +141,26 @@ impl ObjectStore for FaultyStore {
                 bytes[middle] ^= 1;
                 self.inner.put_opts(at, bytes.into(), options).await
             }
-            _ => self.inner.put_opts(at, data, options).await,
+            _ => {
+                let put = self.inner.put_opts(at, data, options).await?;
+                self.unreadable.lock().take_if(|it| it == at);
+                Ok(put)
+            }
         }
     }
 
     async fn get_opts(&self, at: &Path, options: GetOptions) -> Result<GetResult> {
         self.admit(false)?;
-        self.inner.get_opts(at, options).await
+        if self.withheld.lock().as_ref() == Some(at) {
+            return Err(Error::Generic { store: "test", source: "it is withheld".into() });
+        }
+        let mut found = self.inner.get_opts(at, options).await?;
+        if self.unreadable.lock().as_ref() == Some(at) {
+            let source = std::io::Error::from_raw_os_error(5).into();
+            let failed = futures::stream::iter([Err(Error::Generic { store: "test", source })]);
+            found.payload = object_store::GetResultPayload::Stream(Box::pin(failed));
+        }
+        Ok(found)
     }
 
     // The archive makes none of these requests.

@@ -174,6 +174,11 @@ pub fn rows(chunk: Chunk, contents: Bytes) -> Result<Vec<Row>, Fault> {
     Ok(rows)
 }
 
+/// The index of `height` among the rows of its chunk.
+pub fn row_of(height: Height) -> usize {
+    (height.0.saturating_sub(1) % Chunk::LEN) as usize
+}
+
 /// Where the bodies of `rows[selected]` are in [`Object::Batches`].
 pub fn body_range(rows: &[Row], selected: Range<usize>) -> Range<u64> {
     let offset = |count: usize| {

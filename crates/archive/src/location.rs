@@ -1,12 +1,13 @@
 //! Turning a URL into an object store.
 
+mod directory;
 mod guarded;
 
-use std::{collections::BTreeSet, fs, io, path::PathBuf, str::FromStr, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, io, path::PathBuf, str::FromStr, sync::Arc, time::Duration};
 
 use object_store::{
     ClientOptions, ObjectStore, RetryConfig, StaticCredentialProvider,
-    aws::{AmazonS3Builder, AwsCredential},
+    aws::{AmazonS3Builder, AwsCredential, Checksum},
     client::{HttpClient, HttpConnector},
     local::LocalFileSystem,
     path::Path,
@@ -106,7 +107,7 @@ impl Location {
         let mut seen = BTreeSet::new();
         for text in texts {
             let place = match text.parse()? {
-                Self::Directory(path) => (None, prefix_of(&path)?),
+                Self::Directory(path) => (None, directory::prepare(&path, Access::Await)?),
                 Self::S3 { bucket, prefix } => (Some(bucket), prefix),
             };
             if !seen.insert(place) {
@@ -124,19 +125,8 @@ impl Location {
     ) -> Result<Arc<dyn ObjectStore>, LocationError> {
         match self {
             Self::Directory(path) => {
-                let ready = match access {
-                    Access::Read => fs::read_dir(path).map(drop),
-                    Access::Await => {
-                        let prefix = prefix_of(path)?;
-                        return Ok(Guarded::directory(PrefixStore::new(
-                            LocalFileSystem::new(),
-                            prefix,
-                        )));
-                    }
-                    Access::Write => create_durably(path),
-                };
-                ready.map_err(|error| LocationError::Directory(path.clone(), error))?;
-                Ok(Guarded::directory(LocalFileSystem::new_with_prefix(path)?.with_fsync(true)))
+                let files = LocalFileSystem::new().with_fsync(true);
+                Ok(Guarded::directory(PrefixStore::new(files, directory::prepare(path, access)?)))
             }
             Self::S3 { bucket, prefix } => {
                 let store =
@@ -145,23 +135,6 @@ impl Location {
             }
         }
     }
-}
-
-/// The name, from the file system's root, of a directory that need not exist.
-fn prefix_of(path: &std::path::Path) -> Result<Path, LocationError> {
-    let found = fs::canonicalize(path).or_else(|_| std::path::absolute(path));
-    let found = found.map_err(|error| LocationError::Directory(path.to_owned(), error))?;
-    // A URL's parser removes any `..`, which an object's name may not have.
-    let url = Url::from_file_path(found).ok().and_then(|it| Url::parse(it.as_str()).ok());
-    url.and_then(|it| Path::from_url_path(it.path()).ok()).ok_or(LocationError::Url)
-}
-
-/// The library syncs what it makes below the archive's directory, but not that directory's name.
-fn create_durably(path: &std::path::Path) -> io::Result<()> {
-    let path = std::path::absolute(path)?;
-    let missing = path.ancestors().take_while(|it| !it.exists()).count();
-    fs::create_dir_all(&path)?;
-    path.ancestors().skip(1).take(missing).try_for_each(|it| fs::File::open(it)?.sync_all())
 }
 
 struct S3Settings {
@@ -213,8 +186,10 @@ impl S3Settings {
             .with_credentials(Arc::new(provider))
             .with_skip_signature(is_anonymous)
             .with_http_connector(Connector { scheme })
-            // A signed payload is hashed on the runtime's thread. Objects have their own checksum.
+            // A signed payload is hashed on the runtime's thread.
             .with_unsigned_payload(true)
+            // A bucket with Object Lock takes no upload without a checksum.
+            .with_checksum_algorithm(Checksum::CRC64NVME)
             // Callers report a failure and try again, so the library need not hide one for minutes.
             .with_retry(RetryConfig { max_retries: 3, ..RetryConfig::default() });
         if let Some(region) = self.region {

@@ -3,12 +3,15 @@
 use std::{convert::Infallible, time::Duration};
 
 use futures::{StreamExt, future::ready, stream, stream::FuturesUnordered};
-use larkspur_proof::{Header, Height};
+use larkspur_proof::{Committees, Header, Height};
 use object_store::ObjectStoreExt;
 use tokio::{sync::watch, time::sleep};
 
 use crate::{
-    Archive, Archives, Chunk, Error, Fault, Object, archives::require_digest, error::About, layout,
+    Archive, Archives, Chunk, Error, Fault, Object,
+    archives::require_digest,
+    error::About,
+    layout::{self, Row},
     read::CHUNKS_AHEAD,
 };
 
@@ -115,7 +118,7 @@ impl PruningGate {
             loop {
                 if let Some(last) = own_header(chunk.last()).await {
                     self.until_due(&last).await;
-                    if !archives.have(copies, &last, reads_whole(chunk)).await {
+                    if !archives.have(copies, (oldest, &last), reads_whole(chunk)).await {
                         has_missed = true;
                         self.update(|state| state.missed = state.missed.max(last.height));
                     } else if std::mem::take(&mut has_missed) {
@@ -138,11 +141,27 @@ impl PruningGate {
 }
 
 impl Archives {
-    pub(crate) async fn have(&self, copies: usize, last: &Header, reads_whole: bool) -> bool {
+    /// Has each [`Archive::adopt`] the node's committees.
+    pub fn adopt(&self, known: &Committees) {
+        self.all.iter().for_each(|archive| archive.adopt(known));
+    }
+
+    /// Whether `copies` of them have the chunk that ends with `last`, from the height `oldest` on.
+    pub(crate) async fn have(
+        &self,
+        copies: usize,
+        (oldest, last): (Height, &Header),
+        reads_whole: bool,
+    ) -> bool {
+        let from = oldest.max(Chunk::of(last.height).first());
         let checks = FuturesUnordered::new();
         for (number, archive) in self.all.iter().enumerate() {
             checks.push(async move {
-                let Err(error) = archive.check_chunk(last, reads_whole).await else { return true };
+                let check = async {
+                    let rows = archive.check_rows(from, last, reads_whole).await?;
+                    archive.check_rounds(&rows).await
+                };
+                let Err(error) = check.await else { return true };
                 tracing::warn!(archive = number, %error, "an archive lacks what is due for pruning");
                 false
             });
@@ -152,10 +171,22 @@ impl Archives {
 }
 
 impl Archive {
-    /// Each header names the one before, so the node's own `last` vouches for the whole chunk.
-    async fn check_chunk(&self, last: &Header, reads_whole: bool) -> Result<(), Error> {
+    /// Verifies the batches from `from` to `last`, which is the node's own header at the end of that chunk.
+    pub async fn check_batches(&self, from: Height, last: &Header) -> Result<(), Error> {
+        self.check_rows(from, last, true).await.map(drop)
+    }
+
+    /// Each header names the one before, so the node's own `last` vouches for the whole chunk. Damage
+    /// before `from` is no reason to keep later batches. Returns the rows from there on.
+    async fn check_rows(
+        &self,
+        from: Height,
+        last: &Header,
+        reads_data: bool,
+    ) -> Result<Vec<Row>, Error> {
         let (chunk, mut digest) = (Chunk::of(last.height), last.digest());
-        let (rows, object) = (self.rows(chunk).await?, Object::Batches(chunk));
+        let (object, first) = (Object::Batches(chunk), layout::row_of(from));
+        let mut rows = self.rows(chunk).await?;
         for row in rows.iter().rev() {
             require_digest(&row.certified.header, digest)?;
             digest = row.certified.header.parent;
@@ -164,10 +195,14 @@ impl Archive {
         {
             return Err(Fault::damaged("its length is not what its headers list").of(object));
         }
-        if reads_whole {
+        if reads_data && first == 0 {
             self.verified_chunk(chunk).await?;
+        } else if reads_data {
+            self.verified_rows(chunk).await?;
+            let batches = self.clone().read_rows(chunk, first..rows.len()).await?;
+            batches.into_iter().try_for_each(|batch| batch.map(drop))?;
         }
-        self.check_rounds(&rows).await
+        Ok(rows.split_off(first))
     }
 }
 

@@ -6,12 +6,14 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream, stream::BoxStream};
 use larkspur_api::{Code, Refusal};
 use larkspur_base::Batches;
-use larkspur_proof::{Batch, CertifiedHeader, ClosingProof, Height, Round, codec::Codec};
+use larkspur_proof::{
+    Batch, CertifiedHeader, ClosingProof, Committees, Height, Round, codec::Codec,
+};
 use object_store::ObjectStoreExt;
 
 use crate::{
     Archive, Chunk, Error, Fault, Head, Object,
-    error::About,
+    error::{About, is_io_error},
     layout::{self, Row, SettlingRound},
 };
 
@@ -19,6 +21,8 @@ use crate::{
 pub(crate) const CHUNKS_AHEAD: usize = 4;
 /// A search reaches 2^30 objects ahead, which is twenty years of chunks.
 const SEARCH_BITS: u32 = 30;
+/// A file that opens, and then fails so many reads in a row, has a bad sector.
+const READ_ATTEMPTS: usize = 3;
 
 impl Archive {
     /// How far the archive says that it reaches. The header's certificate is verified.
@@ -101,12 +105,11 @@ impl Archive {
 
     /// The header at `height`, which is above 0. **Its certificate is not checked.**
     pub async fn header(&self, height: Height) -> Result<Arc<CertifiedHeader>, Error> {
-        let chunk = Chunk::of(height);
-        Ok(self.rows(chunk).await?.swap_remove((height.0 - chunk.first().0) as usize).certified)
+        Ok(self.rows(Chunk::of(height)).await?.swap_remove(layout::row_of(height)).certified)
     }
 
     /// It fetches only the selected bodies, so damage to one batch costs no other.
-    async fn read_rows(
+    pub(crate) async fn read_rows(
         self,
         chunk: Chunk,
         selected: Range<usize>,
@@ -119,6 +122,15 @@ impl Archive {
             row.batch(body).about(object)
         };
         Ok(self.off_thread(move |_| rows[selected].iter().map(decode).collect()).await)
+    }
+
+    /// Takes over the committees that the node has verified, so that no read of a later epoch needs the
+    /// archive's own closing proofs, which may be lost or in cold storage.
+    pub fn adopt(&self, known: &Committees) {
+        let mut committees = self.committees.write();
+        if known.rivals().is_none() && known.newest().epoch() > committees.newest().epoch() {
+            committees.clone_from(known);
+        }
     }
 
     /// Follows the archive's closing proofs until the committee of `epoch` is known.
@@ -176,10 +188,10 @@ impl Archive {
         self.decode_round(round, self.contents_up_to(Object::Round(round), u64::MAX).await?).await
     }
 
-    /// Reads and verifies the rounds that the chunk's batches absorb. Without those, no ledger can be
-    /// restored beyond the chunk.
-    pub async fn check_rounds_of(&self, chunk: Chunk) -> Result<(), Error> {
-        self.check_rounds(&self.rows(chunk).await?).await
+    /// Reads and verifies the rounds that are absorbed from `from` to the end of its chunk. Without
+    /// those, no ledger can be restored beyond the chunk.
+    pub async fn check_rounds_from(&self, from: Height) -> Result<(), Error> {
+        self.check_rounds(&self.rows(Chunk::of(from)).await?[layout::row_of(from)..]).await
     }
 
     pub(crate) async fn check_rounds(&self, rows: &[Row]) -> Result<(), Error> {
@@ -217,12 +229,23 @@ impl Archive {
     }
 
     async fn contents_up_to(&self, object: Object, max_bytes: u64) -> Result<Bytes, Error> {
-        let found = self.store.get(&object.path()).await.about(object)?;
-        if found.meta.size > max_bytes {
-            return Err(Fault::damaged("it is too long").of(object));
-        }
-        let (bytes, network) = (found.bytes().await.about(object)?, self.network());
+        let (bytes, network) = (self.framed(object, max_bytes).await?, self.network());
         self.off_thread(move |_| object.unframe(network, &bytes)).await.about(object)
+    }
+
+    /// An object's bytes. **Nothing is checked.**
+    pub(crate) async fn framed(&self, object: Object, max_bytes: u64) -> Result<Bytes, Error> {
+        for _ in 0..READ_ATTEMPTS {
+            let found = self.store.get(&object.path()).await.about(object)?;
+            if found.meta.size > max_bytes {
+                return Err(Fault::damaged("it is too long").of(object));
+            }
+            match found.bytes().await {
+                Err(error) if is_io_error(&error) => {}
+                read => return read.about(object),
+            }
+        }
+        Err(Fault::damaged("its disk cannot read it").of(object))
     }
 }
 

@@ -2,13 +2,21 @@
 
 use std::collections::BTreeMap;
 
-use futures::{Stream, StreamExt, stream};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
 use larkspur_chain::Validator;
 use larkspur_proof::{Batch, Committees, Digest, FinalRound, Header, Height, Round, RoundHeader};
 
 use crate::{
-    Archive, Chunk, Error, Fault, Object, error::About, layout::SettlingRound, read::CHUNKS_AHEAD,
+    Archive, Chunk, Error, Fault, Object,
+    error::About,
+    layout::{Row, SettlingRound},
+    read::CHUNKS_AHEAD,
 };
+
+/// So many chunks beyond the end are looked for one by one. That is over five minutes of the fastest
+/// log, so a longer gap shows in the age of the last batch.
+const CHUNKS_BEYOND: u64 = 512;
+const PROBES_AT_ONCE: usize = 32;
 
 /// What [`Archive::verify`] found to be good.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -104,20 +112,26 @@ impl Archive {
         read.map(|batches| Ok(batches?.into_iter().map(|(batch, _)| batch).collect()))
     }
 
-    /// Checks all that needs no other chunk. Each batch comes with the length of its data.
-    pub async fn verified_chunk(&self, chunk: Chunk) -> Result<Vec<(Batch, u32)>, Error> {
-        let (rows, object) = (self.rows(chunk).await?, Object::Batches(chunk));
+    /// A chunk's headers, with their certificates and any closing proof checked.
+    pub(crate) async fn verified_rows(&self, chunk: Chunk) -> Result<Vec<Row>, Error> {
+        let rows = self.rows(chunk).await?;
         let epochs = rows.iter().filter_map(|row| row.certified.header.epoch_of_child());
         self.learn_committee(epochs.map(|(epoch, _)| epoch).max().unwrap_or(0)).await?;
         // The caller's closing proofs must not hide that the archive lacks its own.
         for row in rows.iter().filter(|row| row.certified.header.closes_epoch()) {
             self.learn_closing(row.certified.header.epoch).await?;
         }
-        let mut bodies = self.contents(object).await?;
         let verify = move |archive: &Self| {
-            let mut certified = rows.iter().map(|row| &row.certified);
-            let certified = certified.try_for_each(|it| archive.verify_certificate(it));
-            certified.map_err(Fault::foreign).about(Object::Headers(chunk))?;
+            rows.iter().try_for_each(|it| archive.verify_certificate(&it.certified)).map(|()| rows)
+        };
+        self.off_thread(verify).await.map_err(Fault::foreign).about(Object::Headers(chunk))
+    }
+
+    /// Checks all that needs no other chunk. Each batch comes with the length of its data.
+    pub async fn verified_chunk(&self, chunk: Chunk) -> Result<Vec<(Batch, u32)>, Error> {
+        let (rows, object) = (self.verified_rows(chunk).await?, Object::Batches(chunk));
+        let mut bodies = self.contents(object).await?;
+        let verify = move |_: &Self| {
             if rows.iter().map(|row| row.body_bytes as usize).sum::<usize>() != bodies.len() {
                 return Err(Fault::foreign("its length is not what its headers list").of(object));
             }
@@ -160,7 +174,16 @@ impl<'a, F: FnMut(&Error)> Check<'a, F> {
         // Rounds first, so that a running writer has stored all the chunks that absorb them.
         self.last_round = self.archive.last_round(self.last_round).await?;
         let found = self.archive.search(head.0 / Chunk::LEN, |it| Object::Headers(Chunk(it)));
-        let end = found.await?.map_or(head, |it| Chunk(it).last());
+        let mut end = found.await?.map_or(head, |it| Chunk(it).last());
+        let (archive, next) = (self.archive, end.0 / Chunk::LEN);
+        let probe = |chunk| async move {
+            archive.has(Object::Headers(chunk)).await.map(|has| has.then(|| chunk.last()))
+        };
+        let chunks = stream::iter(next..next + CHUNKS_BEYOND).map(Chunk);
+        let mut probes = chunks.map(probe).buffered(PROBES_AT_ONCE);
+        while let Some(last) = probes.try_next().await? {
+            end = last.unwrap_or(end);
+        }
         Ok((head.max(Height(end.0.saturating_sub(Chunk::WRITTEN_AT_ONCE * Chunk::LEN))), end))
     }
 

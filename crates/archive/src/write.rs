@@ -14,7 +14,7 @@ use object_store::{ObjectStoreExt, PutMode, PutPayload};
 use crate::{
     Archive, Chunk, Error, Fault, Head, Object,
     error::About,
-    layout::{Row, SettlingRound},
+    layout::{self, Row, SettlingRound},
 };
 
 /// How many of the small objects in `headers/` are fetched at once.
@@ -122,6 +122,42 @@ impl Archive {
             Ok(()) => Ok(()),
             Err(_) => self.confirm(&chunk.headers, || self.compare_headers(chunk)).await,
         }
+    }
+
+    /// For a chunk that nobody has whole: puts these of its batches into its missing or damaged object,
+    /// where readers find them. The object keeps its other bytes, and stays damaged.
+    pub async fn salvage(&self, chunk: Chunk, batches: Vec<Batch>) -> Result<(), Error> {
+        let (object, rows) = (Object::Batches(chunk), self.rows(chunk).await?);
+        let found = match self.framed(object, object.max_bytes()).await {
+            Err(Error { fault: Fault::Missing, .. }) => Bytes::new(),
+            found => found?,
+        };
+        let patch = move |archive: &Self| {
+            if !object.unframe(archive.network(), &found).is_err_and(|it| it.is_repairable()) {
+                return None;
+            }
+            let (mut bytes, mut has_changed) = (found.to_vec(), false);
+            bytes.resize(layout::batches_bytes(&rows) as usize, 0);
+            for batch in batches {
+                let (row, encoded) = (layout::row_of(batch.header().height), batch.to_bytes());
+                let body = &encoded[batch.certified.to_bytes().len()..];
+                if rows[row].certified.header != *batch.header()
+                    || rows[row].body_bytes as usize != body.len()
+                {
+                    return None;
+                }
+                let start = layout::body_range(&rows, row..row).start as usize;
+                has_changed |= bytes.len() != found.len() || !bytes[start..].starts_with(body);
+                bytes[start..][..body.len()].copy_from_slice(body);
+            }
+            has_changed.then(|| Framed { object, parts: bytes.into() })
+        };
+        if let Some(patched) = self.off_thread(patch).await {
+            self.put(&patched, PutMode::Overwrite).await.about(object)?;
+            tracing::warn!(%object, "wrote a part of an object of the archive again");
+            self.repairs.fetch_add(1, Relaxed);
+        }
+        Ok(())
     }
 
     /// Reads a closing proof back, after writing it again if it is missing or damaged.

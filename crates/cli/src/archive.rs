@@ -6,10 +6,13 @@ use std::{
 
 use anyhow::anyhow;
 use larkspur_archive::{Access, Archive, Fault, Location, LocationError, Report};
-use larkspur_proof::{Committee, Committees, Height};
+use larkspur_proof::{Committee, Committees, Header, Height};
 use serde_json::json;
 
 use crate::common::{Advise, Exit, Failure, Output, Result, TrustArgs};
+
+/// An archive that ends longer ago than this is behind, as for the supplied alert.
+const MAX_AGE: Duration = Duration::from_mins(5);
 
 /// Work with an archive of the log, which `larkspur follower --archive` writes
 #[derive(clap::Args)]
@@ -26,7 +29,8 @@ enum Command {
 /// Check an archive's batches, certificates and rounds against the committee file
 ///
 /// It trusts nothing in the archive, and connects to no member or ledger. It lists each object that
-/// is missing or wrong, and then exits with 3.
+/// is missing or wrong, and then exits with 3. Without --to, it exits with 5 if the archive ends over
+/// five minutes ago, as it may be a copy that was cut short.
 #[derive(clap::Args)]
 struct Verify {
     /// A directory, or s3://BUCKET/PREFIX with keys in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY
@@ -38,7 +42,7 @@ struct Verify {
     #[arg(long, value_name = "HEIGHT", default_value_t = 1)]
     #[arg(value_parser = clap::value_parser!(u64).range(1..))]
     from: u64,
-    /// The last height to check [default: the last that the archive has]
+    /// The last height to check [default: the last that the archive has, which must be recent]
     #[arg(long, value_name = "HEIGHT")]
     to: Option<u64>,
 }
@@ -84,9 +88,19 @@ pub async fn run(Args { command: Command::Verify(args) }: Args, output: Output) 
         let client = crate::user::connect(&args.trust, Default::default())?;
         client.verify_round(round).await.map_err(crate::user::explain)?;
     }
-    print(&report, args.from, started.elapsed().as_secs_f64(), output)?;
-    if report.faults == 0 {
+    let is_recent = report.last.as_ref().is_some_and(|last| age(last) <= MAX_AGE);
+    let is_whole = report.faults == 0 && (args.to.is_some() || is_recent);
+    print(&report, args.from, is_whole, started.elapsed().as_secs_f64(), output)?;
+    if is_whole {
         return Ok(());
+    }
+    if report.faults == 0 {
+        let error = anyhow!(
+            "the archive has no fault, but ends long ago: it may be a copy that was cut short"
+        );
+        return Err(Failure::new(Exit::Unknown, error).advise(
+            "pass --to with the height that it should reach, such as the original's last",
+        ));
     }
     let error = anyhow!("the archive does not verify. Faults found: {}", report.faults);
     Err(Failure::new(Exit::Invalid, error).advise(
@@ -94,10 +108,15 @@ pub async fn run(Args { command: Command::Verify(args) }: Args, output: Output) 
     ))
 }
 
-fn print(report: &Report, from: u64, seconds: f64, output: Output) -> Result {
+fn age(header: &Header) -> Duration {
+    (UNIX_EPOCH + Duration::from_millis(header.log_time_ms)).elapsed().unwrap_or_default()
+}
+
+fn print(report: &Report, from: u64, is_whole: bool, seconds: f64, output: Output) -> Result {
     let Report { batches, transactions, bytes, rounds, faults, settled, last, .. } = report;
     let value = json!({
         "valid": *faults == 0,
+        "whole": is_whole,
         "faults": faults,
         "from": from,
         "last_height": last.as_ref().map(|it| it.height.0),
@@ -111,7 +130,10 @@ fn print(report: &Report, from: u64, seconds: f64, output: Output) -> Result {
         "seconds": seconds,
     });
     let verdict = match last {
-        Some(last) if *faults == 0 => format!("valid: heights {from} to {}", last.height),
+        Some(last) if is_whole => format!("valid: heights {from} to {}", last.height),
+        Some(last) if *faults == 0 => {
+            format!("may be cut short: heights {from} to {}", last.height)
+        }
         _ => format!("not whole: {batches} good batches"),
     };
     let settled = match settled {
@@ -121,8 +143,7 @@ fn print(report: &Report, from: u64, seconds: f64, output: Output) -> Result {
     let mut text =
         format!("{verdict}, with {transactions} transactions in {bytes} bytes; {settled}");
     if let Some(last) = last {
-        let age = (UNIX_EPOCH + Duration::from_millis(last.log_time_ms)).elapsed();
-        text += &format!(". The last is {} s old", age.unwrap_or_default().as_secs());
+        text += &format!(". The last is {} s old", age(last).as_secs());
     }
     output.print(&value, text)
 }

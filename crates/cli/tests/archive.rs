@@ -8,9 +8,11 @@ use std::{
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
-use larkspur_archive::{Access, Chunk, Location, Object};
+use larkspur_archive::{Access, Archive, Chunk, EncodedChunk, Head, Location, Object};
 use larkspur_harness::cluster::{Cluster, Options};
-use larkspur_proof::{Committee, Round, SecretKey, TransactionDraft, Via, fixtures::Fixture};
+use larkspur_proof::{
+    Committee, Round, SecretKey, TransactionDraft, Via, codec::Codec, fixtures::Fixture,
+};
 use object_store::{ObjectStore, ObjectStoreExt};
 use serde_json::Value;
 use tokio::{
@@ -261,6 +263,26 @@ async fn verify_names_a_missing_directory_or_a_wrong_range_and_makes_nothing() {
     fs::create_dir(missing).unwrap();
     for (range, code) in [("", 3), ("--from 0", 2), ("--from 9 --to 8", 2)] {
         assert_eq!(place.verify(&committee, range).await.0, code, "{range}");
+    }
+}
+
+#[tokio::test]
+async fn without_an_end_verify_passes_only_an_archive_that_reaches_the_present() {
+    let now_ms = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_millis() as u64;
+    let (dir, fixture) = (tempfile::tempdir().unwrap(), Fixture::new(4));
+    let (committee, mut log) = (write_committee(dir.path(), &fixture.committee), fixture.log());
+    let place = Place { url: format!("{}/archive", dir.path().display()), variables: Vec::new() };
+    let archive = Archive::new(place.store(), fixture.committee.clone());
+    // At first it is a copy that lacks the last hour.
+    for (chunk, time_ms, code) in [(Chunk(0), now_ms - 3_600_000, 5), (Chunk(1), now_ms, 0)] {
+        let batch = |row| log.append(time_ms + row, Vec::new()).to_bytes().into();
+        let encoded = EncodedChunk::new(chunk, (0..Chunk::LEN).map(batch).collect()).unwrap();
+        archive.write_chunk(&encoded).await.unwrap();
+        let head = Head { certified: encoded.last().clone(), round: Round(0) };
+        archive.write_head(&head).await.unwrap();
+        let (found, lines) = place.verify(&committee, "").await;
+        assert_eq!((found, lines[0]["whole"].as_bool()), (code, Some(code == 0)));
+        assert_eq!(place.verify(&committee, "--to 32").await.0, 0);
     }
 }
 

@@ -141,7 +141,7 @@ async fn the_follower_opens_with_the_whole_log() {
 #[test]
 fn the_archive_and_the_files_that_users_keep_verify_from_the_first_committee_file() {
     let released = Released::unpack();
-    let report = released.run("archive verify archive").remove(0);
+    let report = released.run("archive verify archive --to 96").remove(0);
     let closed = released.known.last_closing().unwrap().header().height.0;
     assert!(report["settled_height"].as_u64() > Some(closed), "{report}");
     assert!(report["transactions"].as_u64() >= Some(SETTLED as u64), "{report}");

@@ -39,6 +39,8 @@ pub struct Alarms {
     raised: watch::Sender<Vec<Alarm>>,
     /// The files that a full or failing disk has not taken yet, by name, in the order of writing.
     unsaved: Mutex<Vec<(String, Vec<u8>)>>,
+    /// The files that it has taken. [`Self::add`] bounds their number.
+    saved: Mutex<Vec<(String, Vec<u8>)>>,
     /// The ledger has settled this chain's closing header of every earlier epoch.
     oldest_open_epoch: AtomicU64,
     withdrawals: watch::Sender<()>,
@@ -49,8 +51,9 @@ pub struct Alarms {
 impl Alarms {
     /// An alarm whose file is damaged is still an alarm.
     pub fn open(dir: PathBuf) -> Result<Self, Error> {
-        let mut raised = Vec::new();
+        let (mut raised, mut saved) = (Vec::<Alarm>::new(), Vec::new());
         for (name, bytes) in files::read_all(&dir, "json")? {
+            saved.push((name.clone(), bytes.as_ref().cloned().unwrap_or_default()));
             let alarm = bytes.and_then(|bytes| Ok(serde_json::from_slice(&bytes)?));
             raised.push(alarm.unwrap_or_else(|error| Alarm {
                 kind: "unreadable".to_owned(),
@@ -60,12 +63,15 @@ impl Alarms {
                 fork_in_epoch: None,
             }));
         }
+        let proofs = raised.iter().flat_map(|alarm| &alarm.files);
+        saved.extend(proofs.filter_map(|it| Some((it.clone(), fs::read(dir.join(it)).ok()?))));
         raised.iter().for_each(log);
         let (unsaved, oldest_open_epoch, withdrawals, seen) = Default::default();
         Ok(Self {
             dir,
             raised: watch::Sender::new(raised),
             unsaved,
+            saved: saved.into(),
             oldest_open_epoch,
             withdrawals,
             seen,
@@ -84,10 +90,17 @@ impl Alarms {
         self.write(&mut self.unsaved.lock())
     }
 
+    /// Writes again the files that have been deleted.
+    pub fn write_missing(&self) -> Result<(), Error> {
+        files::create_if_missing(&self.dir)?;
+        let saved = self.saved.lock();
+        saved.iter().try_for_each(|it| files::write_if_missing(&self.dir, &it.0, || it.1.clone()))
+    }
+
     fn write(&self, unsaved: &mut Vec<(String, Vec<u8>)>) -> Result<(), Error> {
         while let Some((name, bytes)) = unsaved.first() {
             files::write(&self.dir, name, bytes)?;
-            unsaved.remove(0);
+            self.saved.lock().push(unsaved.remove(0));
         }
         Ok(())
     }
@@ -134,6 +147,7 @@ impl Alarms {
         // The alarm's own file goes first, so that a crash leaves no alarm without its proof.
         let own = alarm.files.first().map(|name| PathBuf::from(name).with_extension("json"));
         for name in own.into_iter().chain(alarm.files.iter().map(PathBuf::from)) {
+            self.saved.lock().retain(|it| name.as_os_str() != it.0.as_str());
             let path = self.dir.join(&name);
             if path.exists() {
                 fs::rename(&path, aside.join(name)).map_err(|error| Error::File(path, error))?;
@@ -191,7 +205,10 @@ impl Alarms {
         let name = |number: usize, extension: &str| format!("{number:03}.{extension}");
         let mut number = raised.len() + 1;
         // An operator may have moved some alarms away, and left later ones.
-        let is_taken = |name| unsaved.iter().any(|it| it.0 == name) || self.dir.join(name).exists();
+        let is_taken = |name| {
+            unsaved.iter().chain(&*self.saved.lock()).any(|it| it.0 == name)
+                || self.dir.join(name).exists()
+        };
         while is_taken(name(number, "json")) {
             number += 1;
         }

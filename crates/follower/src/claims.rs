@@ -156,6 +156,17 @@ impl Shared {
         }
     }
 
+    /// Writes again the alarms and held claims whose files have been deleted.
+    pub(crate) async fn keep_files(self: &Arc<Self>) -> Result<Infallible, Error> {
+        loop {
+            sleep(self.config.poll_interval).await;
+            let write = |it: &Self| it.alarms.write_missing().and(it.held.write_missing());
+            if let Err(error) = self.off_thread(write).await {
+                tracing::error!(?error, "cannot write a deleted file again");
+            }
+        }
+    }
+
     /// While the chain stands still, asks the members about each held claim in turn, as neither side
     /// of a fork may have a final certificate. If each claim descends from the one below, all are on one chain.
     pub(crate) async fn examine_held(self: &Arc<Self>) -> Result<Infallible, Error> {

@@ -15,6 +15,31 @@ pub fn write(dir: &Path, name: &str, bytes: &[u8]) -> Result<(), Error> {
     larkspur_store::durable::replace(&path, bytes).map_err(|error| Error::File(path, error))
 }
 
+/// Makes a directory again if it has been deleted.
+pub fn create_if_missing(dir: &Path) -> Result<(), Error> {
+    match fs::create_dir(dir).and_then(|()| larkspur_store::durable::sync_name(dir)) {
+        Err(error) if error.kind() != io::ErrorKind::AlreadyExists => {
+            Err(Error::File(dir.to_owned(), error))
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Writes a file again if it has been deleted.
+pub fn write_if_missing(
+    dir: &Path,
+    name: &str,
+    bytes: impl FnOnce() -> Vec<u8>,
+) -> Result<(), Error> {
+    let failed = |error| Error::File(dir.to_owned(), error);
+    if dir.join(name).try_exists().map_err(failed)? {
+        return Ok(());
+    }
+    write(dir, name, &bytes())?;
+    tracing::warn!(file = %dir.join(name).display(), "wrote a deleted file again");
+    Ok(())
+}
+
 /// Makes `dir` if it is missing, and reads its files that have `extension`, in order of name. Each
 /// comes with its name, and one that cannot be read costs no other.
 pub fn read_all(dir: &Path, extension: &str) -> Result<Vec<(String, Contents)>, Error> {

@@ -92,6 +92,14 @@ impl Held {
         Ok(Offered::Held)
     }
 
+    /// Writes again the files that have been deleted.
+    pub fn write_missing(&self) -> Result<(), Error> {
+        files::create_if_missing(&self.dir)?;
+        self.claims.lock().iter().try_for_each(|(&key, claim)| {
+            files::write_if_missing(&self.dir, &file_name(key), || claim.to_bytes())
+        })
+    }
+
     /// A held claim that conflicts with `claim`.
     pub fn rival_of(&self, claim: &Claim) -> Option<Claim> {
         self.claims.lock().values().find(|held| held.conflict_with(claim).is_some()).cloned()
@@ -121,8 +129,10 @@ impl Held {
 
     fn remove(&self, claims: &mut BTreeMap<Key, Claim>, key: Key) -> Result<(), Error> {
         let path = self.dir.join(file_name(key));
-        let removed = claims.remove(&key).map_or(Ok(()), |_| fs::remove_file(&path));
-        removed.map_err(|error| Error::File(path, error))
+        match claims.remove(&key).map_or(Ok(()), |_| fs::remove_file(&path)) {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(Error::File(path, error)),
+            _ => Ok(()),
+        }
     }
 }
 

@@ -108,6 +108,7 @@ impl Follower {
             shared.check_absorbed_rounds().boxed(),
             shared.withdraw_retracted_alarms().boxed(),
             shared.release_held().boxed(),
+            shared.keep_files().boxed(),
             shared.examine_held().boxed(),
             serve.then(|()| future::pending()).boxed(),
         ];

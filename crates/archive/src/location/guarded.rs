@@ -119,7 +119,16 @@ impl ObjectStore for Guarded {
 
     async fn get_opts(&self, at: &Path, options: GetOptions) -> Result<GetResult> {
         let (inner, path) = (self.inner.clone(), at.clone());
-        let get = self.run(async move { inner.get_opts(&path, options).await });
+        let is_remote_head = options.head && self.threads.is_none();
+        let get = self.run(async move {
+            match inner.get_opts(&path, options).await {
+                // An answer to HEAD has no body, and only that says what was not found.
+                Err(Error::NotFound { .. }) if is_remote_head => {
+                    inner.get_opts(&path, GetOptions::default()).await
+                }
+                found => found,
+            }
+        });
         let found =
             timeout(REQUEST_TIMEOUT, get).await.map_err(|_| timed_out(REQUEST_TIMEOUT))??;
         let (meta, range) = (found.meta.clone(), found.range.clone());

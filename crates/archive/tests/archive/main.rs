@@ -4,6 +4,7 @@ mod cold;
 mod epochs;
 mod known_issues;
 mod layout;
+mod location;
 mod pruning;
 mod reading;
 mod stage;

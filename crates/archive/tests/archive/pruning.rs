@@ -46,3 +46,41 @@ async fn a_chunk_that_was_missed_counts_only_after_two_good_looks_in_a_row() {
     let flaps = [false, true, false, true, true];
     assert_eq!(looks_until_confirmed(Object::Batches(Chunk(1)), &flaps).await, Some(5));
 }
+
+/// Whether a node whose log begins at `oldest`, and that verifies the data, confirms that chunk.
+pub async fn confirms(stage: &Stage, chain: &Chain, oldest: u64) -> bool {
+    let last = chain.batches[Chunk::of(Height(oldest)).last().0 as usize - 1].header();
+    let (gate, archives) =
+        (PruningGate::new(true, |_| ()), Archives::from_iter([stage.archive.clone()]));
+    let (before_log_time_ms, before_expiry_ms) = (u64::MAX, u64::MAX);
+    gate.release(Unneeded { settled: last.height, before_log_time_ms, before_expiry_ms });
+    let decided = async {
+        while !gate.is_held_up() && gate.confirmed() < last.height {
+            tokio::task::yield_now().await;
+        }
+    };
+    tokio::select! {
+        never = gate.run((&archives, 1), Height(oldest), async |_| Some(last.clone()), |_| true) => match never {},
+        () = decided => !gate.is_held_up(),
+    }
+}
+
+#[tokio::test]
+async fn damage_holds_up_only_a_node_that_still_has_the_damaged_batch() {
+    let chain = Chain::of(32);
+    let stage = Stage::with(&chain).await;
+    let transaction = chain.batches[10].entries.transactions()[0].bytes().clone();
+    let damage = |bytes: &mut Vec<u8>| {
+        let at = bytes.windows(transaction.len()).position(|it| *it == transaction).unwrap();
+        bytes[at + transaction.len() - 1] ^= 1;
+    };
+    stage.edit(Object::Batches(Chunk(0)), damage).await;
+    for (oldest, expected) in [(1, false), (11, false), (12, true), (32, true)] {
+        assert_eq!(confirms(&stage, &chain, oldest).await, expected, "{oldest}");
+    }
+    // Height 21 absorbs it.
+    stage.store.poke(Object::Round(Round(1)), None).await;
+    for (oldest, expected) in [(21, false), (22, true)] {
+        assert_eq!(confirms(&stage, &chain, oldest).await, expected, "{oldest}");
+    }
+}

@@ -179,3 +179,25 @@ async fn a_gap_among_the_chunks_that_are_being_written_is_no_fault() {
     let (report, faults) = stage.verify(1, None).await;
     assert_eq!((report.batches, faults), (32, vec![]));
 }
+
+#[tokio::test]
+async fn an_old_head_hides_no_gap_though_no_round_lies_beyond_it() {
+    let chain = Chain::of(32 * 24);
+    for beyond in [6, 7, 11, 23] {
+        let stage = Stage::with(&Chain::of(32)).await;
+        stage.archive.write_chunk(&chain.chunk(beyond)).await.unwrap();
+        assert_eq!(stage.faults().await.first(), Some(&(Object::Headers(Chunk(1)), "missing")));
+    }
+}
+
+#[tokio::test]
+async fn a_bad_sector_is_reported_as_damage_and_repaired() {
+    let chain = Chain::of(96);
+    let stage = Stage::with(&chain).await;
+    for object in [Object::Batches(Chunk(1)), Object::Headers(Chunk(1)), Object::Head] {
+        stage.store.make_unreadable(object);
+        assert_eq!(stage.faults().await, [(object, "damaged")]);
+        chain.write(&stage.archive).await.unwrap();
+        assert_eq!(stage.faults().await, []);
+    }
+}

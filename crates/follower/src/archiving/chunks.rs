@@ -5,7 +5,7 @@ use std::{convert::Infallible, future::pending, pin::pin, sync::Arc};
 use bytes::Bytes;
 use futures::{Stream, StreamExt, stream};
 use larkspur_archive::{Chunk, EncodedChunk, Fault, Object};
-use larkspur_proof::{CertifiedHeader, Header, Height, Round, codec::Codec};
+use larkspur_proof::{Batch, CertifiedHeader, Header, Height, Round, codec::Codec};
 use tokio::time::sleep;
 
 use super::{Archiver, Backfill, Failure, Item, supply};
@@ -116,7 +116,7 @@ impl Archiver {
             self.shared.pruning.until_due(&last).await;
             self.progress_when(|it| it.round >= last.round()).await;
             // A store that has lost an object once may show it for a moment, and lose it again.
-            while self.until_done(|| self.read_back(chunk)).await > 0 {
+            while self.until_done(|| self.read_back(&last)).await > 0 {
                 sleep(self.shared.config.poll_interval).await;
             }
             last
@@ -129,13 +129,17 @@ impl Archiver {
         }
     }
 
-    /// Reads back the chunk and the rounds that it absorbs (X4). Returns how many objects were repaired
-    /// meanwhile.
-    async fn read_back(&self, chunk: Chunk) -> Result<u64, Failure> {
+    /// Reads back the follower's part of the chunk that ends with `last`, and the rounds that it absorbs
+    /// (X4). Returns how many objects were repaired meanwhile.
+    async fn read_back(&self, last: &Header) -> Result<u64, Failure> {
         let _shared = self.repairing.read().await;
         let (repairs, mut repaired) = (self.archive().repairs(), Round(0));
-        self.confirm(chunk).await?;
-        while let Err(error) = self.archive().check_rounds_of(chunk).await {
+        let chunk = Chunk::of(last.height);
+        let from = self.oldest_own().clamp(chunk.first(), chunk.last());
+        if from == chunk.first() || self.archive().check_batches(from, last).await.is_err() {
+            self.confirm(chunk).await?;
+        }
+        while let Err(error) = self.archive().check_rounds_from(from).await {
             match error.object {
                 Object::Round(round) if error.fault.is_repairable() && round > repaired => {
                     self.repair_round(round).await?;
@@ -156,10 +160,38 @@ impl Archiver {
 
     /// Reads the chunk back, after writing whatever is missing or damaged.
     pub(super) async fn confirm(&self, chunk: Chunk) -> Result<(), Failure> {
-        Ok(self.archive().confirm_chunk(&self.encode(chunk).await?).await?)
+        let encoded = self.encode(chunk).await;
+        if encoded.as_ref().is_err_and(Failure::is_lasting) {
+            self.salvage(chunk).await?;
+        }
+        Ok(self.archive().confirm_chunk(&encoded?).await?)
     }
 
-    fn oldest_own(&self) -> Height {
+    /// Archives what is left of a chunk, so that the logs which begin in it can be pruned.
+    async fn salvage(&self, chunk: Chunk) -> Result<(), Failure> {
+        let mut batches = Vec::new();
+        // Without its headers, no reader could find a batch in the object.
+        if self.archive().header(chunk.last()).await.is_ok() {
+            for height in (chunk.first().0..=chunk.last().0).rev().map(Height) {
+                let Ok(batch) = self.batch(height).await else { break };
+                batches.push(batch);
+            }
+        }
+        if !batches.is_empty() {
+            self.archive().salvage(chunk, batches).await?;
+        }
+        Ok(())
+    }
+
+    /// From the follower's log, or else from whoever has it.
+    pub(super) async fn batch(&self, height: Height) -> Result<Batch, Failure> {
+        match self.shared.off_thread(move |it| Ok(it.reader.batch(height)?)).await {
+            Ok(Some(own)) => Ok(own),
+            _ => Ok(supply::batches(&self.shared, height, 1).await?.remove(0)),
+        }
+    }
+
+    pub(super) fn oldest_own(&self) -> Height {
         self.shared.reader.heights().map_or(Height(1), |kept| *kept.start())
     }
 

@@ -151,8 +151,10 @@ impl Archiving {
 /// Outlasts any failure of the archive. It is a task of its own, so that moving whole chunks does
 /// not delay the chain.
 pub async fn run(shared: Arc<Shared>, archiving: Arc<Archiving>) -> Result<Infallible, Error> {
-    let (mut task, repairing) = (JoinSet::new(), RwLock::new(()));
-    task.spawn(async move { Archiver { shared, archiving, repairing }.run().await });
+    let (mut task, (repairing, checking_volume)) = (JoinSet::new(), Default::default());
+    task.spawn(
+        async move { Archiver { shared, archiving, repairing, checking_volume }.run().await },
+    );
     Ok(task.join_next().await.expect("it has a task")?)
 }
 
@@ -161,6 +163,7 @@ struct Archiver {
     archiving: Arc<Archiving>,
     /// The scrub repairs alone, so that no two tasks repair and count one loss.
     repairing: RwLock<()>,
+    checking_volume: tokio::sync::Mutex<()>,
 }
 
 impl Archiver {
@@ -220,9 +223,9 @@ impl Archiver {
         let mut pause = self.shared.config.poll_interval;
         loop {
             self.shared.alarms.until_decided().await;
+            self.archive().adopt(&self.shared.known());
             let guarded = async {
-                let had_log = self.archiving.had_log;
-                self.shared.off_thread(move |it| Ok(volume::check(&it.config, had_log))).await??;
+                self.check_volume().await?;
                 attempt().await
             };
             let failure = match guarded.await {

@@ -5,10 +5,10 @@ use std::convert::Infallible;
 use futures::StreamExt;
 use larkspur_archive::{Chunk, Error, Object};
 use larkspur_chain::Checkpoint;
-use larkspur_proof::{Height, Inbox, Round, merkle::History};
+use larkspur_proof::{Height, Inbox, Round, RoundHeader, merkle::History};
 use tokio::time::timeout;
 
-use super::{Archiver, Failure, Item, LONGEST_PAUSE, supply};
+use super::{Archiver, Failure, Item, LONGEST_PAUSE};
 
 impl Archiver {
     pub(super) async fn write_rounds(&self, in_head: Round) -> Infallible {
@@ -43,19 +43,24 @@ impl Archiver {
         self.store_round(round, None, repair).await
     }
 
-    /// Calls `store` with the round and the tree before it, and repairs the headers that it needs.
+    /// Calls `store` with the round and the tree before it, and repairs the headers that it needs. If
+    /// nobody has those, the tree reaches beyond them, so that the round lists only later ones (X11).
     async fn store_round<T, F: Future<Output = Result<T, Error>>>(
         &self,
         round: Round,
         before: Option<History>,
         store: impl Fn(Inbox, History) -> F,
     ) -> Result<T, Failure> {
-        let before = match before {
+        let mut before = match before {
             Some(before) => before,
-            None => self.history_after(Round(round.0 - 1)).await?,
+            None => match self.history_after(Round(round.0 - 1)).await {
+                Err(failure) if failure.is_lasting() => self.history_after(round).await?,
+                before => before?,
+            },
         };
         let (inbox, mut repaired) = (self.inbox(round).await, None);
-        let last = Chunk::of(inbox.round.header.settled_height);
+        let settled = inbox.round.header.settled_height;
+        let last = Chunk::of(settled);
         loop {
             match store(inbox.clone(), before.clone()).await {
                 Err(Error { object: Object::Headers(chunk), fault })
@@ -66,7 +71,16 @@ impl Archiver {
                         remaining.is_none_or(|it| last < it.start || chunk >= it.end)
                     })
                     .await;
-                    self.confirm(chunk).await?;
+                    match self.confirm(chunk).await {
+                        Err(failure) if failure.is_lasting() => {
+                            let next = chunk.next().first().min(settled);
+                            before = match self.history_through(next, round).await {
+                                Err(it) if it.is_lasting() => self.history_after(round).await?,
+                                before => before?,
+                            };
+                        }
+                        confirmed => confirmed?,
+                    }
                     repaired = Some(chunk);
                 }
                 stored => return Ok(stored?),
@@ -74,18 +88,27 @@ impl Archiver {
         }
     }
 
-    /// The tree of the headers that `round` settles. If the archive lacks that round, the checkpoint
-    /// of the last of them has it, so one lost round costs no later one.
+    /// The tree of the headers that `round` settles. If the archive lacks that round, the next one or the
+    /// checkpoint of the last of them has it, so one lost round costs no later one.
     async fn history_after(&self, round: Round) -> Result<History, Failure> {
         match self.archive().history_after(round).await {
             Err(error) if error.fault.is_repairable() => {}
             history => return Ok(history?),
         }
-        let settled = self.inbox(round).await.round.header.settled_height;
+        let RoundHeader { settled_height: settled, settled_root, .. } =
+            self.inbox(round).await.round.header;
         if settled == Height(0) {
             return Ok(History::default());
         }
-        let last = supply::batches(&self.shared, settled, 1).await?.remove(0);
+        match self.archive().round(round.next()).await {
+            Ok(next) if next.before.root() == settled_root => Ok(next.before),
+            _ => self.history_through(settled, round).await,
+        }
+    }
+
+    /// The tree of the headers up to `height`, which `round` settles.
+    async fn history_through(&self, height: Height, round: Round) -> Result<History, Failure> {
+        let last = self.batch(height).await?;
         let (header, known) = (last.header(), self.shared.known());
         let checkpoint = Checkpoint::of(known.nearest(header.epoch), header, &last.checkpoint);
         Ok(checkpoint.ok_or(Failure::NoHistory(round))?.chain(header.clone()).history().clone())

@@ -1,13 +1,17 @@
 //! Settled batches, from the log or else from an archive. An archive may hold the losing side of a
 //! fork, so what it gives must have the digest that a round lists.
 
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
 use larkspur_api::{Code, Refusal, server::Connection};
-use larkspur_archive::Archive;
+use larkspur_archive::{Archive, Chunk};
 use larkspur_proof::{Batch, CertifiedHeader, Digest, Header, Height, Position, RoundHeader};
 
-use super::{Settled, first_where, unless_pruned};
+use super::{
+    Settled,
+    search::{Found, first_around_gaps},
+    unless_pruned,
+};
 
 impl Settled {
     /// The batch at a height that `newest` settles.
@@ -58,26 +62,38 @@ impl Settled {
         let own = self.shared.log.read(connection, move |log| log.height_from(position)).await;
         match unless_pruned(own)?.flatten() {
             Some(height) => Ok(height),
-            None => self.first_archived(newest, |header| header.end() > position).await,
+            None => self.first_archived(newest, position, |it| it.first..it.end()).await,
         }
     }
 
-    /// The first height below the log's oldest whose header `reaches` what is sought, or else that oldest.
-    pub(super) async fn first_archived(
+    /// The first height below the log's oldest whose `span` ends after `sought`, or else that oldest.
+    pub(super) async fn first_archived<T: Ord + Copy>(
         &self,
         newest: &RoundHeader,
-        reaches: impl Fn(&Header) -> bool + Copy,
+        sought: T,
+        span: fn(&Header) -> Range<T>,
     ) -> Result<Height, Refusal> {
         let claims = |height| async move {
             let read = |archive: Archive| async move { archive.header(Height(height)).await };
-            Ok(reaches(&self.archives.read(read).await?.header))
+            Ok(span(&self.archives.read(read).await?.header).end > sought)
         };
         let last = self.shared.log.oldest_height().min(newest.settled_height);
-        let found = first_where((1, last.0), claims).await?;
+        let Found { first, gap } = first_around_gaps(1..last.0.max(1), Chunk::LEN, claims).await;
         // The search believed the archive, and a feed must skip nothing.
-        if found > 1 && reaches(&self.archived_header(Height(found - 1), newest).await?.header) {
-            return Err(Code::Internal.into());
+        let settled = |height| async move {
+            self.archived_header(Height(height), newest).await.map(|it| span(&it.header))
+        };
+        let before = match gap {
+            Some(refusal) => Err(refusal),
+            None if first == 1 => return Ok(Height(1)),
+            None => settled(first - 1).await,
+        };
+        match before {
+            Ok(before) if before.end > sought => Err(Code::Internal.into()),
+            Err(refusal) if !settled(first).await.is_ok_and(|it| it.start <= sought) => {
+                Err(refusal)
+            }
+            _ => Ok(Height(first)),
         }
-        Ok(Height(found))
     }
 }

@@ -16,6 +16,7 @@ mod keeper;
 mod proofs;
 mod rebuild;
 mod rounds;
+mod search;
 mod unchecked;
 
 use std::{convert::Infallible, sync::Arc};

@@ -60,7 +60,9 @@ impl Settled {
             let batch = match batch {
                 Some(batch) => batch,
                 None => {
-                    let height = self.first_archived(newest, |it| it.end_index() > index).await?;
+                    let height = self
+                        .first_archived(newest, index, |it| it.first_index..it.end_index())
+                        .await?;
                     self.batch(connection, height, newest).await?
                 }
             };

@@ -8,7 +8,12 @@ use larkspur_archive::{Archive, Archives, Fault, SettlingRound};
 use larkspur_proof::{Height, Round, RoundHeader, merkle::Suffix};
 use parking_lot::Mutex;
 
-use super::{first_where, rebuild::Rebuilder, unless_pruned};
+use super::{
+    first_where,
+    rebuild::Rebuilder,
+    search::{Found, first_around_gaps},
+    unless_pruned,
+};
 use crate::error::Error;
 
 /// A round of twelve minutes takes about 3 MB, and its forced transactions up to 9 MB more.
@@ -114,7 +119,18 @@ impl Rounds {
     /// The first round that settles `height`, as `newest` does.
     pub async fn settling(&self, height: Height, newest: Round) -> Result<Arc<Proving>, Refusal> {
         let settles = |round: RoundHeader| round.settled_height >= height;
-        let number = self.first_where((Round(1), newest), settles).await?;
+        let mut number = self.first_where((Round(1), newest), settles).await?;
+        // That search ends at a round that is missing, and an archive may have earlier ones.
+        if !self.archives.is_empty()
+            && number > Round(1)
+            && self.get(number).await?.round.digest_at(height).is_none()
+            && self.header(Round(number.0 - 1)).await.is_err()
+        {
+            let holds = |number| async move { self.header(Round(number)).await.map(settles) };
+            let Found { first, gap } = first_around_gaps(1..number.0, 1, holds).await;
+            unless_pruned(gap.map_or(Ok(()), Err))?;
+            number = Round(first);
+        }
         let own = self.get(number).await?;
         if own.round.digest_at(height).is_some() {
             return Ok(own);

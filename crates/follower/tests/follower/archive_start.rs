@@ -103,3 +103,36 @@ async fn a_follower_with_a_log_marks_only_a_directory_that_holds_an_archive() {
     until_whole(&stage, 64).await;
     assert!(is_marked());
 }
+
+#[tokio::test]
+async fn a_wiped_follower_begins_no_archive_in_an_empty_directory_once_the_log_is_pruned() {
+    let ((mut stage, mut chain, store), volume) = (keeping().await, tempfile::tempdir().unwrap());
+    stage.config.archive_directory = Some(volume.path().into());
+    let batches = grow(&mut chain, 70).batches.clone();
+    stage.script(0..4, Script { chain: batches, pruned: 32, withholds: true, ..Script::default() });
+    stage.start();
+    let marker = volume.path().join("mounted");
+    let has_tried = async || marker.exists() || stage.metric("archive_failures_total").await > 0;
+    eventually("it looks at the directory", async || has_tried().await.then_some(())).await;
+    assert!(!marker.exists() && store.peek(Object::Batches(Chunk(1))).await.is_none());
+
+    fill(archive(&stage), &chain).await;
+    fs::write(marker, "").unwrap();
+    stage.serve(0..4, grow(&mut chain, 96));
+    until_whole(&stage, 96).await;
+}
+
+#[tokio::test]
+async fn new_chunks_do_not_wait_for_a_closing_proof_that_the_follower_has_itself() {
+    let (mut stage, mut chain, store) = keeping().await;
+    stage.hand_over(grow(&mut chain, 10), 4..8).await;
+    stage.serve(0..8, grow(&mut chain, 70));
+    stage.start();
+    until_whole(&stage, 64).await;
+    stage.stop();
+    store.withhold(Object::Epoch(1));
+    stage.config.archive = Some(Archive::new(store.clone(), stage.committee.clone()));
+    stage.serve(0..8, grow(&mut chain, 100));
+    stage.start();
+    until_metric(&stage, "archive_height", 96).await;
+}

@@ -2,14 +2,17 @@
 
 mod applications;
 mod archive;
+mod archive_losses;
 mod archive_recovery;
 mod archive_start;
 mod committee;
 mod epochs;
+mod files;
 mod known_issues;
 mod ledger;
 mod member;
 mod merchants;
+mod mounts;
 mod readers;
 mod senders;
 mod settled;

@@ -72,6 +72,7 @@ impl Ledger {
                 return pending().await;
             };
             retention = updated;
+            self.archives.adopt(&self.committees());
             self.metrics.waits_for_archives.store(gate.is_held_up(), Relaxed);
             unneeded.into_iter().flatten().for_each(|unneeded| gate.release(unneeded));
             sleep(PERIOD).await;

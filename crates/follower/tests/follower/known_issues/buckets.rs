@@ -65,18 +65,19 @@ impl Bucket {
 }
 
 #[tokio::test]
-async fn a_gateways_404_is_not_called_pruned() {
+async fn a_404_that_is_not_about_the_object_does_not_count_as_a_missing_object() {
     let (stage, mut chain) = Stage::new().await;
     let gateway = Router::new().fallback(async || (StatusCode::NOT_FOUND, "no route"));
-    let archives = Archives::from_iter([archive_at(gateway, &stage).await]);
+    let archive = archive_at(gateway, &stage).await;
+    let archives = Archives::from_iter([archive.clone()]);
     let refusal = archives.batch(Height(1), chain.add(0..1).log.last.digest()).await.unwrap_err();
     let is_false = refusal.code == Code::Pruned;
     assert!(!is_false, "a store that cannot be reached is said to lack the batch");
+    assert_eq!(archive.has(Object::Head).await.unwrap_err().fault.kind(), "unavailable");
 }
 
 #[tokio::test]
-#[should_panic(expected = "Object Lock needs a checksum")]
-async fn known_issue_a_bucket_with_object_lock_takes_no_write() {
+async fn a_bucket_with_object_lock_takes_writes() {
     let (stage, mut chain) = Stage::new().await;
     let locked = async |State(bucket): State<Bucket>, method, uri, headers: HeaderMap, body| {
         let is_checksum = |name: &str| name == "content-md5" || name.starts_with("x-amz-checksum-");

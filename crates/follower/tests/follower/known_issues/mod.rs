@@ -2,8 +2,6 @@
 
 mod archives;
 mod buckets;
-mod files;
-mod mounts;
 
 use std::{fs, time::Duration};
 

@@ -6,12 +6,12 @@ use std::{
     env, fs,
     io::{BufRead, BufReader},
     process::{self, Command, Stdio},
+    time::Duration,
 };
 
 use larkspur_archive::{Access, Location};
 use tokio::time::timeout;
 
-use super::PATIENCE;
 use crate::stage::eventually;
 
 const SHIM: &str = r#"
@@ -20,16 +20,21 @@ char *realpath(const char *path, char *resolved) {
     write(2, "hangs\n", 6);
     for (;;) pause();
 }
+ssize_t readlink(const char *path, char *target, size_t length) { return !realpath(path, 0); }
+void *opendir(const char *path) { return realpath(path, 0); }
+int mkdir(const char *path, unsigned mode) { return !realpath(path, 0); }
 "#;
 /// Only the second run has this variable.
 const ARCHIVE: &str = "LARKSPUR_TEST_DEAD_ARCHIVE";
 
-/// Members and the ledger open their archives in this way before they serve.
+/// Nodes open their archives in these ways before they serve.
 #[tokio::test]
-#[should_panic(expected = "the start waits for the mount")]
-async fn known_issue_a_dead_mount_under_an_archive_blocks_a_start() {
+async fn a_dead_mount_under_an_archive_blocks_no_start() {
     if let Some(path) = env::var_os(ARCHIVE) {
-        Location::Directory(path.into()).open(Access::Await, |_| None).unwrap();
+        for access in [Access::Await, Access::Read, Access::Write] {
+            Location::Directory(path.clone().into()).open(access, |_| None).unwrap();
+        }
+        Location::require_distinct(&[path.into_string().unwrap(), "s3://other".into()]).unwrap();
         process::exit(0);
     }
     let dir = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
@@ -43,7 +48,9 @@ async fn known_issue_a_dead_mount_under_an_archive_blocks_a_start() {
     let mut node = node.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
     // This ends when the shim is reached, or the process exits.
     _ = BufReader::new(node.stderr.as_mut().unwrap()).lines().any(|it| it.unwrap() == "hangs");
-    let ended = timeout(PATIENCE, eventually("it ends", async || node.try_wait().unwrap())).await;
+    let ended =
+        timeout(Duration::from_secs(60), eventually("it ends", async || node.try_wait().unwrap()))
+            .await;
     node.kill().unwrap();
     node.wait().unwrap();
     assert!(ended.expect("the start waits for the mount").success());

@@ -1,14 +1,12 @@
-//! Files that a running follower does not write again if they are deleted.
+//! Files that a running follower writes again if they are deleted.
 
 use std::fs;
 
 use larkspur_proof::Height;
-use tokio::time::timeout;
 
-use super::PATIENCE;
 use crate::stage::{Stage, eventually};
 
-/// Deletes the files of `folder`, gives the follower time to write them again, and restarts it.
+/// Takes `folder` away, waits until the follower has written its files again, and restarts it.
 async fn empty_and_restart(stage: &mut Stage, folder: &str) {
     // After a restart, no write of them is still under way.
     stage.start();
@@ -16,15 +14,14 @@ async fn empty_and_restart(stage: &mut Stage, folder: &str) {
     let files = fs::read_dir(stage.watcher_file(folder)).unwrap();
     let files = Vec::from_iter(files.map(|it| it.unwrap().path()));
     assert!(!files.is_empty());
-    files.iter().try_for_each(fs::remove_file).unwrap();
+    fs::rename(stage.watcher_file(folder), stage.watcher_file("../deleted")).unwrap();
     let are_back = async || files.iter().all(|it| it.exists()).then_some(());
-    _ = timeout(PATIENCE, eventually("they are back", are_back)).await;
+    eventually("they are back", are_back).await;
     stage.start();
 }
 
 #[tokio::test]
-#[should_panic(expected = "the alarm is forgotten")]
-async fn known_issue_a_follower_does_not_write_a_deleted_alarm_again() {
+async fn a_follower_writes_a_deleted_alarm_again() {
     let (mut stage, mut ours) = Stage::new().await;
     let mut theirs = ours.add(0..2).fork();
     stage.serve(0..4, ours.add(2..4));
@@ -34,11 +31,11 @@ async fn known_issue_a_follower_does_not_write_a_deleted_alarm_again() {
     stage.until_evidence("two_headers").await;
     empty_and_restart(&mut stage, "alarms").await;
     assert!(!stage.alarms().await.is_empty(), "the alarm is forgotten");
+    stage.until_evidence("two_headers").await;
 }
 
 #[tokio::test]
-#[should_panic(expected = "the proof is forgotten")]
-async fn known_issue_a_follower_does_not_write_a_deleted_held_proof_again() {
+async fn a_follower_writes_a_deleted_held_proof_again() {
     let (mut stage, mut chain) = Stage::new().await;
     stage.start();
     assert_eq!(stage.hand_in(&chain.add(0..2).confirmed(1)).await.0, 202);
