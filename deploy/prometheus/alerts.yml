@@ -208,34 +208,34 @@ groups:
   - name: larkspur-archive
     rules:
       - alert: LarkspurArchiveBehind
-        expr: larkspur_follower_archive_lag_seconds > 300
+        expr: larkspur_follower_archive_lag_seconds > 300 or larkspur_watcher_archive_lag_seconds > 300
         for: 5m
         labels: { severity: page }
         annotations:
           summary: The archive is more than five minutes behind its follower.
           runbook: runbook.md#an-archive
       - alert: LarkspurArchiveFailing
-        expr: increase(larkspur_follower_archive_failures_total[5m]) > 0
+        expr: increase(larkspur_follower_archive_failures_total[5m]) > 0 or increase(larkspur_watcher_archive_failures_total[5m]) > 0
         for: 15m
         labels: { severity: warning }
         annotations:
           summary: The follower keeps failing to write its archive, or to read it back.
           runbook: runbook.md#an-archive
       - alert: LarkspurArchiveLostObjects
-        expr: increase(larkspur_follower_archive_repairs_total[1h]) > 0
+        expr: increase(larkspur_follower_archive_repairs_total[1h]) > 0 or increase(larkspur_watcher_archive_repairs_total[1h]) > 0
         labels: { severity: warning }
         annotations:
           summary: The archive lost or damaged an object, which the follower has written again.
           runbook: runbook.md#an-archive
       - alert: LarkspurArchiveRoundsBehind
-        expr: larkspur_follower_archive_lag_rounds > 0 and changes(larkspur_follower_archive_round[5m]) == 0
+        expr: larkspur_follower_archive_lag_rounds > 0 and changes(larkspur_follower_archive_round[5m]) == 0 or larkspur_watcher_archive_lag_rounds > 0 and changes(larkspur_watcher_archive_round[5m]) == 0
         for: 5m
         labels: { severity: page }
         annotations:
           summary: The archive lacks rounds that its batches have absorbed.
           runbook: runbook.md#an-archive
       - alert: LarkspurArchiveUnrepaired
-        expr: larkspur_follower_archive_unrepaired > 0
+        expr: larkspur_follower_archive_unrepaired > 0 or larkspur_watcher_archive_unrepaired > 0
         for: 15m
         labels: { severity: page }
         annotations:

@@ -12,6 +12,7 @@ use object_store::{
     memory::InMemory, path::Path,
 };
 use parking_lot::Mutex;
+use tokio::sync::oneshot;
 
 use crate::{Archive, Chunk, Object, layout::Row};
 
@@ -65,6 +66,7 @@ pub struct FaultyStore {
     behaviour: Mutex<Behaviour>,
     unreadable: Mutex<Option<Path>>,
     withheld: Mutex<Option<Path>>,
+    hanging: Mutex<Option<(Path, oneshot::Sender<()>)>>,
 }
 
 impl FaultyStore {
@@ -86,6 +88,13 @@ impl FaultyStore {
     /// Refuses every read of an object, as for one in cold storage.
     pub fn withhold(&self, object: Object) {
         *self.withheld.lock() = Some(object.path());
+    }
+
+    /// Waits for the next read of an object, which never ends.
+    pub async fn hang_next_read(&self, object: Object) {
+        let (sender, began) = oneshot::channel();
+        *self.hanging.lock() = Some((object.path(), sender));
+        _ = began.await;
     }
 
     /// An object's bytes, whatever the behaviour.
@@ -153,6 +162,9 @@ impl ObjectStore for FaultyStore {
         self.admit(false)?;
         if self.withheld.lock().as_ref() == Some(at) {
             return Err(Error::Generic { store: "test", source: "it is withheld".into() });
+        }
+        if self.hanging.lock().take_if(|it| it.0 == *at).is_some() {
+            return std::future::pending().await;
         }
         let mut found = self.inner.get_opts(at, options).await?;
         if self.unreadable.lock().as_ref() == Some(at) {

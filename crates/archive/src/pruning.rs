@@ -1,16 +1,14 @@
 //! When a node may prune: what it no longer needs, once its archives have that (X4, X10).
 
-use std::{convert::Infallible, time::Duration};
+use std::{collections::BTreeSet, convert::Infallible, time::Duration};
 
 use futures::{StreamExt, future::ready, stream, stream::FuturesUnordered};
 use larkspur_proof::{Committees, Header, Height};
-use object_store::ObjectStoreExt;
 use tokio::{sync::watch, time::sleep};
 
 use crate::{
-    Archive, Archives, Chunk, Error, Fault, Object,
+    Archive, Archives, Chunk, Error,
     archives::require_digest,
-    error::About,
     layout::{self, Row},
     read::CHUNKS_AHEAD,
 };
@@ -43,8 +41,8 @@ struct State {
     /// The last height that is confirmed, and a log time that only batches up to it are before.
     confirmed: Height,
     confirmed_before_ms: u64,
-    /// The last height of the highest chunk that too few archives had when it was due.
-    missed: Height,
+    /// The last height of each chunk that too few archives have. Only a few are looked for at once.
+    missed: BTreeSet<Height>,
 }
 
 impl PruningGate {
@@ -77,6 +75,7 @@ impl PruningGate {
     /// Notes that every batch of the store up to `last` is archived.
     pub fn confirm(&self, last: &Header) {
         self.update(|it| {
+            it.missed.retain(|&height| height > last.height);
             (it.confirmed, it.confirmed_before_ms) = (last.height, last.log_time_ms + 1)
         });
     }
@@ -88,8 +87,12 @@ impl PruningGate {
 
     /// Whether [`Self::run`] waits for a chunk that too few archives have.
     pub fn is_held_up(&self) -> bool {
-        let state = self.state.borrow();
-        state.missed > state.confirmed
+        self.awaited() > Height(0)
+    }
+
+    /// The last height of the first chunk that too few archives have, or else 0. Their writers ask for it (X12).
+    pub fn awaited(&self) -> Height {
+        self.state.borrow().missed.first().copied().unwrap_or_default()
     }
 
     fn update(&self, update: impl FnOnce(&mut State)) {
@@ -120,7 +123,7 @@ impl PruningGate {
                     self.until_due(&last).await;
                     if !archives.have(copies, (oldest, &last), reads_whole(chunk)).await {
                         has_missed = true;
-                        self.update(|state| state.missed = state.missed.max(last.height));
+                        self.update(|state| _ = state.missed.insert(last.height));
                     } else if std::mem::take(&mut has_missed) {
                         // A store that has lost it once may show it for a moment, and lose it again.
                         pause = SECOND_LOOK;
@@ -185,16 +188,13 @@ impl Archive {
         reads_data: bool,
     ) -> Result<Vec<Row>, Error> {
         let (chunk, mut digest) = (Chunk::of(last.height), last.digest());
-        let (object, first) = (Object::Batches(chunk), layout::row_of(from));
+        let first = layout::row_of(from);
         let mut rows = self.rows(chunk).await?;
         for row in rows.iter().rev() {
             require_digest(&row.certified.header, digest)?;
             digest = row.certified.header.parent;
         }
-        if self.store.head(&object.path()).await.about(object)?.size != layout::batches_bytes(&rows)
-        {
-            return Err(Fault::damaged("its length is not what its headers list").of(object));
-        }
+        self.check_length(chunk, &rows).await?;
         if reads_data && first == 0 {
             self.verified_chunk(chunk).await?;
         } else if reads_data {

@@ -7,7 +7,7 @@ use futures::{StreamExt, TryStreamExt, future::try_join_all, stream, stream::Box
 use larkspur_api::{Code, Refusal};
 use larkspur_base::Batches;
 use larkspur_proof::{
-    Batch, CertifiedHeader, ClosingProof, Committees, Height, Round, codec::Codec,
+    Batch, CertifiedHeader, ClosingProof, Committees, Header, Height, Round, codec::Codec,
 };
 use object_store::ObjectStoreExt;
 
@@ -108,6 +108,11 @@ impl Archive {
         Ok(self.rows(Chunk::of(height)).await?.swap_remove(layout::row_of(height)).certified)
     }
 
+    /// A chunk's headers. **Nothing shows that they are certified.**
+    pub async fn headers(&self, chunk: Chunk) -> Result<Vec<Header>, Error> {
+        Ok(self.rows(chunk).await?.iter().map(|row| row.certified.header.clone()).collect())
+    }
+
     /// It fetches only the selected bodies, so damage to one batch costs no other.
     pub(crate) async fn read_rows(
         self,
@@ -116,12 +121,32 @@ impl Archive {
     ) -> Result<Vec<Result<Batch, Error>>, Error> {
         let (object, rows) = (Object::Batches(chunk), self.rows(chunk).await?);
         let range = layout::body_range(&rows, selected.clone());
-        let mut bodies = self.store.get_range(&object.path(), range).await.about(object)?;
+        let mut bodies = match self.store.get_range(&object.path(), range).await.about(object) {
+            Err(Error { fault: Fault::Unavailable(error), .. }) if is_io_error(&error) => {
+                return Err(unreadable(object));
+            }
+            // A store refuses a range beyond an object's end.
+            Err(error @ Error { fault: Fault::Unavailable(_), .. }) => {
+                let cut = self.check_length(chunk, &rows).await.err();
+                return Err(cut.filter(|it| it.fault.is_repairable()).unwrap_or(error));
+            }
+            read => read?,
+        };
         let decode = move |row: &Row| {
             let body = bodies.split_to(bodies.len().min(row.body_bytes as usize));
             row.batch(body).about(object)
         };
         Ok(self.off_thread(move |_| rows[selected].iter().map(decode).collect()).await)
+    }
+
+    /// Fails unless the chunk's batches have the length that `rows` list.
+    pub(crate) async fn check_length(&self, chunk: Chunk, rows: &[Row]) -> Result<(), Error> {
+        let object = Object::Batches(chunk);
+        if self.store.head(&object.path()).await.about(object)?.size != layout::batches_bytes(rows)
+        {
+            return Err(Fault::damaged("its length is not what its headers list").of(object));
+        }
+        Ok(())
     }
 
     /// Takes over the committees that the node has verified, so that no read of a later epoch needs the
@@ -245,8 +270,12 @@ impl Archive {
                 read => return read.about(object),
             }
         }
-        Err(Fault::damaged("its disk cannot read it").of(object))
+        Err(unreadable(object))
     }
+}
+
+fn unreadable(object: Object) -> Error {
+    Fault::damaged("its disk cannot read it").of(object)
 }
 
 impl Batches for Archive {

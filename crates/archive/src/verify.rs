@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use futures::{Stream, StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use larkspur_chain::Validator;
 use larkspur_proof::{Batch, Committees, Digest, FinalRound, Header, Height, Round, RoundHeader};
 
@@ -100,16 +100,6 @@ impl Archive {
             check.fault(Fault::Missing.of(Object::Headers(next)));
         }
         Ok(check.report)
-    }
-
-    /// The batches of each chunk, with their data and certificates checked.
-    pub fn verified_chunks(
-        &self,
-        chunks: impl Iterator<Item = Chunk>,
-    ) -> impl Stream<Item = Result<Vec<Batch>, Error>> {
-        let read =
-            stream::iter(chunks).map(|chunk| self.verified_chunk(chunk)).buffered(CHUNKS_AHEAD);
-        read.map(|batches| Ok(batches?.into_iter().map(|(batch, _)| batch).collect()))
     }
 
     /// A chunk's headers, with their certificates and any closing proof checked.

@@ -164,7 +164,9 @@ pub async fn run(args: Args, output: Output) -> Result {
 async fn restore(args: Restore, output: Output) -> Result {
     let committee = args.committee.load()?;
     check_archives(&args.archive, args.archive_copies.unwrap_or(NonZero::<usize>::MIN))?;
-    let open = |url: &String| archive::open(url, Access::Read, committee.clone().into());
+    // One missing directory must not stop a restore from the others.
+    let access = if args.archive.len() > 1 { Access::Await } else { Access::Read };
+    let open = |url: &String| archive::open(url, access, committee.clone().into());
     let archives = args.archive.iter().map(open).collect::<Result<Vec<_>>>()?;
     let config = Config {
         committee,

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use larkspur_api::{Code, uptime::Uptime};
-use larkspur_proof::{Committee, Digest, FinalRound, MemberId, MemberSet};
+use larkspur_proof::{Committee, Digest, FinalRound, Height, MemberId, MemberSet};
 use larkspur_protocol::Load;
 
 /// The release of this build.
@@ -79,6 +79,8 @@ pub struct Status {
     pub is_disk_full: bool,
     /// What it has been waiting for without progress, and whom it has asked.
     pub stall: Option<String>,
+    /// A height of the chunk that its pruning waits for archives to have, or 0.
+    pub awaited_height: Height,
     /// Its view.
     pub view: u64,
     /// Who leads that view.
@@ -110,6 +112,7 @@ impl Status {
             is_quorum_recovering: false,
             is_disk_full: false,
             stall: None,
+            awaited_height: Height(0),
             view: 0,
             leader: MemberId(0),
             connected: MemberSet::default(),

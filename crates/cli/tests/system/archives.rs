@@ -66,6 +66,13 @@ async fn members_prune_only_what_the_archive_has_and_catch_up_from_it_without_th
                 == Some(1)
         };
         until("it says that it waits", waits).await;
+        let url = &stage.cluster.committee().member(member).unwrap().url;
+        let names_it = async || {
+            let request = larkspur_api::v1::StatusRequest {};
+            let status = larkspur_api::member_client(url).unwrap().status(request).await;
+            status.is_ok_and(|it| it.get_ref().awaited_height == Chunk(0).last().0)
+        };
+        until("it names the chunk", names_it).await;
         assert_eq!(stage.status(member).await.oldest_height, Height(1));
     };
     refuses(1, "is missing").await;

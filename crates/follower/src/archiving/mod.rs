@@ -22,7 +22,7 @@ use std::{
 
 use larkspur_api::uptime::Uptime;
 use larkspur_archive::{Archive, Chunk, Fault, Head, Object};
-use larkspur_proof::{CertifiedHeader, ClosingProof, Header, Round};
+use larkspur_proof::{CertifiedHeader, ClosingProof, FinalRound, Header, Round};
 use parking_lot::Mutex;
 use prometheus_client::{
     metrics::{
@@ -38,7 +38,7 @@ use tokio::{
 };
 
 use self::{scrub::Item, supply::Unsupplied};
-use crate::{error::Error, shared::Shared};
+use crate::{config::Upstream, error::Error, shared::Shared};
 
 /// After a failure it waits one poll interval, and twice as long after each further one, up to this.
 const LONGEST_PAUSE: Duration = Duration::from_secs(30);
@@ -122,12 +122,26 @@ impl Archiving {
         let Progress { newest, round, .. } = self.progress.borrow().clone();
         let header = newest.as_ref().map(|it| &it.header);
         // The follower's own log may be what stands still.
-        let shown_ms =
-            shared.shown.lock().values().map(|it| it.certified.header().log_time_ms).max();
-        let now_ms = shown_ms.unwrap_or(0).max(shared.tip.borrow().log_time_ms);
+        let (shown_ms, has_chunk) = match shared.config.upstream {
+            Upstream::Ledger => shared.final_round.read().clone().map_or(
+                (0, false),
+                |FinalRound { header, .. }| {
+                    (header.settled_log_time_ms, header.settled_height >= Chunk(0).last())
+                },
+            ),
+            _ => {
+                let shown = shared.shown.lock();
+                (
+                    shown.values().map(|it| it.certified.header().log_time_ms).max().unwrap_or(0),
+                    true,
+                )
+            }
+        };
+        let now_ms = shown_ms.max(shared.tip.borrow().log_time_ms);
         let lag_s = match header {
             Some(header) => now_ms.saturating_sub(header.log_time_ms) / 1_000,
-            None => Uptime::now().since(shared.started).as_secs(),
+            None if has_chunk => Uptime::now().since(shared.started).as_secs(),
+            None => 0,
         };
         let lag_rounds = header.map_or(0, |it| it.round().0.saturating_sub(round.0));
         let lost = self.lost.lock().len() as u64;
@@ -184,6 +198,7 @@ impl Archiver {
             never = self.confirm_chunks() => never,
             never = self.scrub() => never,
             never = self.scrub_closings() => never,
+            never = self.scrub_awaited() => never,
             never = self.retry_lost() => never,
         }
     }

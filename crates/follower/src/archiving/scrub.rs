@@ -1,14 +1,20 @@
 //! The scrub: reading the whole archive again and again, and repairing it from any other copy (X12).
 
 use std::{
+    collections::BTreeSet,
     convert::Infallible,
     hash::{BuildHasher, RandomState},
     time::Duration,
 };
 
+use futures::{FutureExt, future::join_all};
+use larkspur_api::{ledger_client, member_client, v1};
 use larkspur_archive::{Chunk, Fault, Object};
-use larkspur_proof::Round;
-use tokio::time::{sleep, timeout};
+use larkspur_proof::{Height, Round};
+use tokio::{
+    task::spawn_blocking,
+    time::{sleep, timeout},
+};
 
 use super::{Archiver, Failure, chunks::is_rival};
 
@@ -22,6 +28,7 @@ const PAUSE_POLLS: u32 = 10;
 const MAX_LOST: usize = 1_000;
 /// A ledger that is down must not hold up the repair of chunks for longer.
 const ROUND_TIMEOUT: Duration = Duration::from_secs(120);
+const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// What is checked and repaired as a whole.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -67,6 +74,55 @@ impl Archiver {
         }
     }
 
+    /// A node that cannot prune does not wait for a pass, which may take days. Losses come in runs, so
+    /// this goes on from each node's chunk for as long as it repairs something.
+    pub(super) async fn scrub_awaited(&self) -> Infallible {
+        loop {
+            sleep(self.shared.config.poll_interval * PAUSE_POLLS).await;
+            let progress = self.archiving.progress.borrow().clone();
+            let written = progress.newest.as_ref().map(|it| Chunk::of(it.header.height));
+            for mut chunk in self.awaited().await {
+                while Some(chunk) <= written && !progress.awaits_backfill(chunk) {
+                    let repairs = self.archive().repairs();
+                    self.scrub_one(Item::Chunk(chunk)).await;
+                    let lacking = self.archive().check_rounds_from(chunk.first()).await;
+                    match lacking.map_err(|error| error.object) {
+                        Err(Object::Round(round)) => self.scrub_one(Item::Round(round)).await,
+                        _ => chunk = chunk.next(),
+                    }
+                    if self.archive().repairs() == repairs {
+                        break;
+                    }
+                }
+            }
+        }
+    }
+
+    /// The chunks that the ledger and the sources say that they wait for.
+    async fn awaited(&self) -> BTreeSet<Chunk> {
+        let of_source = |url: String| async move {
+            // For `https`, making a client reads the system's roots from the disk.
+            let mut source = spawn_blocking(move || member_client(&url)).await.ok()?.ok()?;
+            Some(source.status(v1::StatusRequest {}).await.ok()?.get_ref().awaited_height)
+        };
+        let url = self.shared.config.committee.file().ledger.url.clone();
+        let of_ledger = async move {
+            let mut ledger = spawn_blocking(move || ledger_client(&url)).await.ok()?.ok()?;
+            Some(ledger.status(v1::LedgerStatusRequest {}).await.ok()?.get_ref().awaited_height)
+        };
+        let urls = self.shared.sources.read().urls.clone();
+        let calls = urls.into_iter().map(|url| of_source(url).boxed()).chain([of_ledger.boxed()]);
+        let answers = join_all(Vec::from_iter(calls.map(|it| timeout(STATUS_TIMEOUT, it)))).await;
+        answers
+            .into_iter()
+            .flatten()
+            .flatten()
+            .filter(|&it| it > 0)
+            .map(Height)
+            .map(Chunk::of)
+            .collect()
+    }
+
     /// A copy may come back long before the scrub does.
     pub(super) async fn retry_lost(&self) -> Infallible {
         loop {
@@ -82,7 +138,13 @@ impl Archiver {
     /// Checks it, repairs it if it can, and then pauses in proportion to its size.
     async fn scrub_one(&self, item: Item) {
         let attempt = || async {
-            match self.check_and_repair(item).await {
+            let mut checked = self.check_and_repair(item).await;
+            // One request that fails is no loss.
+            if matches!(&checked, Err(Failure::Archive(it)) if matches!(it.fault, Fault::Unavailable(_)))
+            {
+                checked = self.check_and_repair(item).await;
+            }
+            match checked {
                 Ok(bytes) => {
                     self.archiving.lost.lock().remove(&item);
                     Ok(bytes)

@@ -137,3 +137,20 @@ async fn a_round_that_is_lost_with_a_chunk_that_it_settles_holds_up_no_pruning()
     until_metric(&stage, "archive_unrepaired", 1).await;
     until_metric(&stage, "archive_confirmed_height", absorbed_by.0).await;
 }
+
+/// A scrub that is held up stands in for one that needs days for a pass.
+#[tokio::test]
+async fn the_chunk_that_a_node_waits_for_is_repaired_ahead_of_the_scrub() {
+    let (mut stage, mut chain, store) = archiving().await;
+    (stage.config.role, stage.config.retention) = (Role::Follower, None);
+    stage.serve(0..4, grow(&mut chain, 96));
+    stage.start();
+    until_whole(&stage, 96).await;
+    store.hang_next_read(Object::Batches(Chunk(0))).await;
+    for lost in [Object::Batches(Chunk(1)), Object::Headers(Chunk(2))] {
+        store.poke(lost, None).await;
+    }
+    stage.script(3..4, Script { chain: chain.batches, awaited_height: 64, ..Script::default() });
+    until_metric(&stage, "archive_repairs_total", 2).await;
+    until_whole(&stage, 96).await;
+}

@@ -136,3 +136,17 @@ async fn new_chunks_do_not_wait_for_a_closing_proof_that_the_follower_has_itself
     stage.start();
     until_metric(&stage, "archive_height", 96).await;
 }
+
+#[tokio::test]
+async fn an_archive_of_what_is_settled_is_not_behind_before_a_chunk_is_settled() {
+    let (mut stage, mut chain, _) = keeping().await;
+    stage.config.upstream = larkspur_follower::Upstream::Ledger;
+    stage.start();
+    stage.settle(grow(&mut chain, 10)).await;
+    stage.until_height(Height(10)).await;
+    // Rounds take 200 ms, and the lag is in whole seconds.
+    let round = async || stage.ledger.status().await.unwrap().final_round.unwrap().header.round.0;
+    let later = round().await + 10;
+    eventually("rounds pass", async || (round().await > later).then_some(())).await;
+    assert_eq!(stage.metric("archive_lag_seconds").await, 0);
+}

@@ -28,6 +28,8 @@ pub struct Script {
     pub is_halted: bool,
     /// It has pruned the heights up to this.
     pub pruned: usize,
+    /// Its pruning waits for an archive to have this height.
+    pub awaited_height: u64,
     /// What it gives to whoever asks for an uncertified opening.
     pub opening: Option<Opening>,
     /// What it gives to whoever asks for an ancestor.
@@ -96,6 +98,7 @@ impl Member for Scripted {
         let newest = self.script.borrow().chain.last().map(|batch| batch.certified.to_bytes());
         let round = self.script.borrow().shown_round.as_ref().map(Codec::to_bytes);
         Ok(Response::new(v1::MemberStatus {
+            awaited_height: self.script.borrow().awaited_height,
             final_round: round.unwrap_or_default().into(),
             fingerprint: self.fingerprint.to_bytes().into(),
             certified_header: newest.unwrap_or_default().into(),

@@ -14,6 +14,7 @@
 //! `docs/spec/ledger.md` has the argument that nothing acknowledged is lost. To audit it, read
 //! [`Disk::sync`], `mirror.rs`, `open.rs`, `interrupted.rs` and `restore.rs`.
 
+mod backup;
 mod batches;
 mod closing_proofs;
 mod commit_point;
@@ -31,6 +32,7 @@ mod recovery;
 mod restore;
 mod rounds;
 mod scrub;
+mod skipping;
 mod small_files;
 mod stores;
 mod target;
@@ -47,9 +49,11 @@ use std::{
 use larkspur_proof::{FinalRound, Round, Transaction};
 
 pub(crate) use self::{
+    backup::mend_backup,
     batches::{BatchWriter, Batches},
     last_copy::Origin,
     rounds::Rounds,
+    skipping::Skipping,
     validity::create_old_copy,
 };
 use self::{

@@ -129,7 +129,10 @@ impl Disk {
 }
 
 /// Each store's lock guards the other files of its directory.
-fn find_stores(dirs: &Directories, committee: &Committee) -> Result<[FoundStore; 2], DiskError> {
+pub(super) fn find_stores(
+    dirs: &Directories,
+    committee: &Committee,
+) -> Result<[FoundStore; 2], DiskError> {
     let [first, second] = dirs.both().map(|dir| dir.join(STORE));
     let exists = |path: &PathBuf| path.try_exists().at(path);
     // A volume that is not mounted is likelier than a lost one, and members have pruned old batches.
@@ -143,7 +146,10 @@ fn find_stores(dirs: &Directories, committee: &Committee) -> Result<[FoundStore;
 }
 
 /// `None` if the store is new, or has lost its safety state.
-fn commit_point(store: &FoundStore, ledger: LedgerId) -> Result<Option<CommitPoint>, DiskError> {
+pub(super) fn commit_point(
+    store: &FoundStore,
+    ledger: LedgerId,
+) -> Result<Option<CommitPoint>, DiskError> {
     let Some(bytes) = store.opening.safety_state().cloned() else { return Ok(None) };
     let point = CommitPoint::from_bytes(bytes).ok();
     let point = point.filter(|point| point.ledger == ledger);

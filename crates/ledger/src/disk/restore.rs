@@ -46,7 +46,7 @@ impl FoundStore {
     }
 
     /// Opens it to append after `newest`. Any batch up to there that it lacks awaits repair (G17).
-    fn open(
+    pub(super) fn open(
         self,
         (headers, committee): (&Arc<Mirror>, &Arc<Committee>),
         newest: Height,

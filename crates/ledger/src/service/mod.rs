@@ -71,6 +71,7 @@ use crate::{
 const LONGEST_CATCH_UP_WAIT: Duration = Duration::from_secs(20);
 
 /// How a ledger is set up.
+#[derive(Clone)]
 pub struct Config {
     /// The network's first committee. The ledger learns the later ones from the batches that it takes.
     pub committee: Arc<Committee>,

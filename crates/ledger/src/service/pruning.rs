@@ -73,7 +73,7 @@ impl Ledger {
             };
             retention = updated;
             self.archives.adopt(&self.committees());
-            self.metrics.waits_for_archives.store(gate.is_held_up(), Relaxed);
+            self.metrics.awaited_height.store(gate.awaited().0, Relaxed);
             unneeded.into_iter().flatten().for_each(|unneeded| gate.release(unneeded));
             sleep(PERIOD).await;
         }

@@ -64,12 +64,12 @@ impl Past {
     }
 }
 
-fn archive_in(ledger: &TestLedger, name: &str) -> Archive {
+pub fn archive_in(ledger: &TestLedger, name: &str) -> Archive {
     let location: Location = ledger.file(name).to_str().unwrap().parse().unwrap();
     Archive::new(location.open(Access::Write, |_| None).unwrap(), ledger.fixture.committee.clone())
 }
 
-fn lose_directories(ledger: &mut TestLedger) {
+pub fn lose_directories(ledger: &mut TestLedger) {
     ledger.stop();
     ledger.copies("").iter().for_each(|dir| fs::remove_dir_all(dir).unwrap());
 }

@@ -130,8 +130,7 @@ async fn the_ledger_repairs_a_batch_from_its_archive() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "is intact in neither")]
-async fn known_issue_a_restore_refuses_a_backup_that_was_copied_while_the_ledger_ran() {
+async fn a_restore_takes_a_backup_whose_headers_were_copied_first() {
     let mut it = Archived::new(1, 1).await;
     let copied_first = fs::read(it.ledger.file("data/headers")).unwrap();
     for _ in 0..2 {

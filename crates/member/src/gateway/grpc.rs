@@ -92,6 +92,7 @@ impl Member for Service {
                 .collect(),
             refusing: status.trouble().map(|code| Refusal::from(code).into()),
             voting: status.voting,
+            awaited_height: status.awaited_height.0,
             abstaining: status.abstaining,
             view: status.view,
             leader: status.leader.0.into(),

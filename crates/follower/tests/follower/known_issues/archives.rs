@@ -7,7 +7,7 @@ use tokio::time::timeout;
 
 use super::PATIENCE;
 use crate::{
-    archive::{archiving, grow, until_metric, until_more_failures, until_whole},
+    archive::{archiving, grow, until_more_failures, until_whole},
     archive_recovery::wipe,
     archive_start::with_a_lost_closing_batch,
     stage::eventually,
@@ -35,8 +35,7 @@ async fn known_issue_a_wiped_follower_makes_an_archive_that_is_not_mounted_anew(
 }
 
 #[tokio::test]
-#[should_panic(expected = "an alert ignores a watcher's archive")]
-async fn known_issue_no_alert_covers_an_archive_that_a_watcher_writes() {
+async fn the_alerts_cover_an_archive_that_a_watcher_writes() {
     let (mut stage, ..) = archiving().await;
     stage.start();
     let metrics = String::from_utf8(stage.http("GET /metrics", b"").await.1).unwrap();

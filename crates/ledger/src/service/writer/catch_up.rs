@@ -53,6 +53,8 @@ pub(super) struct CatchUp {
     promised_id: Option<TxId>,
     /// Whether it has ever come to a stop, after which it takes drafts also before the target.
     pub(super) has_had_lull: bool,
+    /// Only a restore feeds it, which compares each batch with the round that settles it (G29).
+    is_restore: bool,
     /// Rounds that wait for earlier ones, for their transactions, or for the batches that they settle.
     /// There are no more than the directories lack.
     rounds: BTreeMap<Round, FinalRound>,
@@ -104,7 +106,18 @@ impl Writer {
 
     /// Takes the directories for an old copy, on the operator's word (G29).
     pub(in crate::service) fn begin_catch_up(&mut self) -> Result<(), DiskError> {
-        self.raise_target(Seen::default())
+        self.raise_target(Seen::default())?;
+        self.catch_up.iter_mut().for_each(|it| it.is_restore = true);
+        Ok(())
+    }
+
+    pub(super) fn is_restoring_settled(&self, batch: &Batch) -> bool {
+        let round = self
+            .catch_up
+            .as_ref()
+            .filter(|it| it.is_restore)
+            .and_then(|it| it.rounds.get(&self.state.open_round()));
+        round.is_some_and(|it| batch.header().height <= it.header.settled_height)
     }
 
     /// Whether the last run had released more than the directories have. If so, they must catch up.

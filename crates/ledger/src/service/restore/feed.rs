@@ -1,0 +1,169 @@
+//! Giving the ledger its archives' rounds and batches. An archive may hold the losing side of a fork,
+//! so each round comes first, and says which batches to take.
+
+use futures::{StreamExt, future::join_all};
+use larkspur_archive::{Archive, Chunk, Error, Fault, Object, SettlingRound};
+use larkspur_proof::{Batch, ClosingProof, Committees, Header};
+use tokio::task::spawn_blocking;
+
+use super::sources::{Sources, weight};
+use crate::{
+    excerpt::Excerpt,
+    service::{
+        Ledger, ServiceError,
+        writer::{Command, Offer},
+    },
+};
+
+impl Ledger {
+    pub(super) async fn feed(&self, sources: &Sources) -> Result<(), ServiceError> {
+        loop {
+            let tip = self.tip.borrow().clone();
+            if tip.round() >= sources.round {
+                return self.feed_unsettled(sources).await;
+            }
+            let round = sources.first(|it| it.round(tip.round().next())).await?;
+            let excerpt = Excerpt { rounds: vec![round.inbox.round.clone()], ..Excerpt::default() };
+            let offer = |to| Command::Restore(Offer { excerpt, drafted: None }, to);
+            self.ask(offer).await.map_err(ServiceError::Refused)?;
+            let inbox = |to| Command::Archived(round.inbox.clone().into(), to);
+            self.ask(inbox).await.map_err(ServiceError::Refused)?;
+            self.feed_settled(sources, &round).await?;
+            if self.tip.borrow().round() == tip.round() {
+                return Ok(());
+            }
+        }
+    }
+
+    fn posted_header(&self) -> Header {
+        self.tip.borrow().posted.clone()
+    }
+
+    /// Each archive goes on where the one before has stopped.
+    async fn feed_settled(
+        &self,
+        sources: &Sources,
+        round: &SettlingRound,
+    ) -> Result<(), ServiceError> {
+        loop {
+            let (before, mut failures) = (self.posted_header(), Vec::new());
+            for archive in &sources.archives {
+                match self.feed_from(archive, round).await {
+                    Err(ServiceError::Archive(error)) => failures.push(error),
+                    fed => return fed,
+                }
+            }
+            if self.posted_header() == before {
+                return Err(failures
+                    .into_iter()
+                    .max_by_key(weight)
+                    .expect("there is an archive")
+                    .into());
+            }
+        }
+    }
+
+    async fn feed_from(
+        &self,
+        archive: &Archive,
+        round: &SettlingRound,
+    ) -> Result<(), ServiceError> {
+        let posted = self.posted_header().height;
+        let count = round.header().settled_height.0.saturating_sub(posted.0);
+        let batches = archive.batches(posted.next(), count.try_into().unwrap_or(u32::MAX));
+        let mut groups = batches.chunks(Chunk::LEN as usize);
+        while let Some(group) = groups.next().await {
+            let (batches, read) = until_failure(group);
+            if let Some(last) = batches.last() {
+                require_settled(archive, last.header(), round).await?;
+                self.take(batches).await?;
+            }
+            read?;
+        }
+        Ok(())
+    }
+
+    /// No round vouches for these, so it stops where two archives differ.
+    async fn feed_unsettled(&self, sources: &Sources) -> Result<(), ServiceError> {
+        while self.posted_header().height < sources.height {
+            let (posted, round) = (self.posted_header(), self.tip.borrow().round());
+            let read = |it: &Archive| it.batches(posted.height.next(), Chunk::LEN as u32).collect();
+            let reads = join_all(sources.archives.iter().map(read)).await;
+            let (mut runs, reads): (Vec<_>, Vec<_>) = reads.into_iter().map(until_failure).unzip();
+            runs.retain(|run| run.first().is_some_and(|it| it.header().follows(&posted)));
+            let Some(longest) = runs.iter().max_by_key(|run| run.len()) else {
+                let failure = reads.into_iter().filter_map(Result::err).max_by_key(weight);
+                // A writer may not have finished one of its last chunks (X1).
+                let is_gap = |it: &Error| {
+                    matches!(it, Error { object: Object::Headers(_), fault: Fault::Missing })
+                };
+                return failure.filter(|it| !is_gap(it)).map_or(Ok(()), |it| Err(it.into()));
+            };
+            let is_agreed = |&(at, batch): &(usize, &Batch)| {
+                let mut others = runs.iter().filter_map(|run| run.get(at));
+                batch.header().round() <= round && others.all(|it| it.header() == batch.header())
+            };
+            let agreed = Vec::from_iter(
+                longest.iter().enumerate().take_while(is_agreed).map(|it| it.1.clone()),
+            );
+            if agreed.is_empty() {
+                break;
+            }
+            self.take(agreed).await?;
+        }
+        Ok(())
+    }
+
+    /// Posts the batches, if they are certified and continue the log.
+    async fn take(&self, batches: Vec<Batch>) -> Result<(), ServiceError> {
+        let (mut known, mut last) = (Committees::clone(&self.committees()), self.posted_header());
+        let verify = move || {
+            for batch in &batches {
+                let header = batch.header();
+                if !header.follows(&std::mem::replace(&mut last, header.clone())) {
+                    return Err(foreign(header, "it does not continue the ledger's log"));
+                }
+                verify_and_learn(batch, &mut known)?;
+            }
+            Ok(batches)
+        };
+        let batches = spawn_blocking(verify).await??;
+        let taken = async { Ok(self.ask(|to| Command::Post(batches, to)).await?.map(drop)?) };
+        taken.await.map_err(ServiceError::Refused)
+    }
+}
+
+/// Verifies the batch's certificate. If it closes its epoch, `known` gains the next committee.
+pub(super) fn verify_and_learn(batch: &Batch, known: &mut Committees) -> Result<(), Error> {
+    let verified = known.of(batch.header()).and_then(|it| batch.certified.verify(it));
+    let learn = |()| ClosingProof::of(batch).map_or(Ok(()), |it| known.learn(&it).map(drop));
+    verified.and_then(learn).map_err(|error| foreign(batch.header(), error))
+}
+
+/// Fails if `round` settles another header than the archive's. A round that does not list that height
+/// names its last header at least.
+pub(super) async fn require_settled(
+    archive: &Archive,
+    header: &Header,
+    round: &SettlingRound,
+) -> Result<(), Error> {
+    let is_settled = match round.digest_at(header.height) {
+        Some(listed) => listed == header.digest(),
+        None => {
+            let last = archive.header(round.header().settled_height).await?;
+            last.header.digest() == round.header().settled_digest
+        }
+    };
+    if is_settled { Ok(()) } else { Err(foreign(header, "another header is settled")) }
+}
+
+pub(super) fn foreign(header: &Header, why: impl std::fmt::Display) -> Error {
+    let fault = Fault::Foreign(format!("at height {}, {why}", header.height));
+    Error { object: Object::Headers(Chunk::of(header.height)), fault }
+}
+
+fn until_failure(reads: Vec<Result<Batch, Error>>) -> (Vec<Batch>, Result<(), Error>) {
+    let mut batches = Vec::new();
+    let read = reads.into_iter().try_for_each(|read| read.map(|batch| batches.push(batch)));
+    (batches, read)
+}

@@ -1,0 +1,70 @@
+//! The archives of a restore. Any of them may be down, damaged or behind.
+
+use futures::future::join_all;
+use larkspur_archive::{Archive, Chunk, Error, Fault, Object};
+use larkspur_proof::{Height, Round};
+
+#[derive(Clone)]
+pub(super) struct Sources {
+    /// Those that answered at the start. There is at least one.
+    pub(super) archives: Vec<Archive>,
+    /// The last batch that any of them has.
+    pub(super) height: Height,
+    /// The last round that any of them has.
+    pub(super) round: Round,
+}
+
+impl Sources {
+    /// It fails only if no archive can be used.
+    pub(super) async fn of(archives: &[Archive]) -> Result<Self, Error> {
+        let mut sources = Self { archives: Vec::new(), height: Height(0), round: Round(0) };
+        let (ends, mut failure) = (join_all(archives.iter().map(end)).await, None);
+        for (number, (archive, end)) in archives.iter().zip(ends).enumerate() {
+            match end {
+                Ok((height, round)) => {
+                    sources.archives.push(archive.clone());
+                    sources.height = sources.height.max(height);
+                    sources.round = sources.round.max(round);
+                }
+                Err(error) => {
+                    tracing::warn!(archive = number, %error, "cannot restore from an archive");
+                    failure = Some(error);
+                }
+            }
+        }
+        failure.filter(|_| sources.archives.is_empty()).map_or(Ok(sources), Err)
+    }
+
+    /// What the first archive that has it gives. An outage is the failure that it prefers to report.
+    pub(super) async fn first<'a, T, F: Future<Output = Result<T, Error>>>(
+        &'a self,
+        read: impl Fn(&'a Archive) -> F,
+    ) -> Result<T, Error> {
+        let mut failures = Vec::new();
+        for archive in &self.archives {
+            match read(archive).await {
+                Ok(found) => return Ok(found),
+                Err(error) => failures.push(error),
+            }
+        }
+        Err(failures.into_iter().max_by_key(weight).expect("there is an archive"))
+    }
+}
+
+/// Ranks failures at one height. An outage may hide the batch, and an archive with its header is not just behind.
+pub(super) fn weight(error: &Error) -> (bool, bool) {
+    (matches!(error.fault, Fault::Unavailable(_)), matches!(error.object, Object::Batches(_)))
+}
+
+/// The archive's last batch and round. Its head is only a hint.
+async fn end(archive: &Archive) -> Result<(Height, Round), Error> {
+    let (chunk, round) = match archive.head().await {
+        Ok(head) => (Some(Chunk::of(head.certified.header.height)), head.round),
+        Err(Error { fault: Fault::Missing | Fault::Damaged(_) | Fault::Cold, .. }) => {
+            (None, Round(0))
+        }
+        Err(error) => return Err(error),
+    };
+    let empty = Error { object: Object::Head, fault: Fault::Missing };
+    Ok((archive.last_chunk(chunk).await?.ok_or(empty)?.last(), archive.last_round(round).await?))
+}

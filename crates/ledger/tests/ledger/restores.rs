@@ -1,0 +1,205 @@
+//! Restoring (G29) from backups and archives that are not whole.
+
+use std::{fs, process::Command};
+
+use larkspur_archive::{Archive, Chunk, EncodedChunk, Head, Object};
+use larkspur_ledger::{Service, ServiceError};
+use larkspur_proof::{codec::Codec, fixtures::Log, merkle::History, *};
+
+use crate::{
+    archives::{archive_in, lose_directories},
+    support::{Proven::*, *},
+    witnesses::{call, seen},
+};
+
+/// A ledger whose log began an hour ago. Each chunk is settled by a round that forces a transaction.
+struct Story {
+    ledger: TestLedger,
+    log: Log,
+    batches: Vec<Batch>,
+    inboxes: Vec<Inbox>,
+}
+
+impl Story {
+    async fn of(chunks: usize) -> Self {
+        let ledger = TestLedger::new();
+        let mut story =
+            Self { log: ledger.fixture.log(), ledger, batches: Vec::new(), inboxes: Vec::new() };
+        for _ in 0..chunks {
+            story.add_chunk().await;
+        }
+        story
+    }
+
+    async fn add_chunk(&mut self) {
+        let Self { ledger, log, batches, inboxes } = self;
+        let time_ms = now_ms() - 3_600_000;
+        for row in 0..Chunk::LEN {
+            let expiry_ms = time_ms.max(log.last.log_time_ms) + 1;
+            let paid =
+                TransactionDraft { expiry_ms, ..ledger.draft(b"") }.sign(&ledger.fixture.sender);
+            // The first three chunks are a backlog, which absorbs no round.
+            batches.push(
+                match inboxes
+                    .get(log.last.round().0 as usize)
+                    .filter(|_| inboxes.len() > 2 && row > 0)
+                {
+                    Some(inbox) => log.absorb(expiry_ms.max(now_ms()), inbox, Vec::new()),
+                    None => log.append(expiry_ms, vec![paid]),
+                },
+            );
+        }
+        ledger.post(&Vec::from_iter(batches.last_chunk::<32>().unwrap())).await.unwrap();
+        ledger.force(&ledger.transactions::<1>()[0]).await.unwrap();
+        inboxes.push(ledger.close().await);
+    }
+
+    async fn archive(&self, name: &str) -> Archive {
+        self.archive_of(name, &self.batches, &self.inboxes).await
+    }
+
+    async fn archive_of(&self, name: &str, batches: &[Batch], inboxes: &[Inbox]) -> Archive {
+        let (archive, mut history) = (archive_in(&self.ledger, name), History::default());
+        for (number, batches) in (0..).zip(batches.chunks(Chunk::LEN as usize)) {
+            let batches = batches.iter().map(|it| it.to_bytes().into()).collect();
+            archive.write_chunk(&EncodedChunk::new(Chunk(number), batches).unwrap()).await.unwrap();
+        }
+        for inbox in inboxes {
+            history = archive.write_round(inbox.clone(), history).await.unwrap();
+        }
+        let certified = batches.last().unwrap().certified.clone();
+        archive.write_head(&Head { certified, round: Round(0) }).await.unwrap();
+        archive
+    }
+
+    fn object(&self, object: Object) -> std::path::PathBuf {
+        self.ledger.file(&format!("archive/{object}"))
+    }
+
+    async fn restore(&self, archives: &[Archive]) -> Result<Height, ServiceError> {
+        Ok(Service::restore(self.ledger.config(), archives, None, 7_200).await?.height)
+    }
+
+    /// The restored ledger has every round, and goes on.
+    async fn assert_restores(&mut self, archives: &[Archive]) {
+        assert_eq!(self.restore(archives).await.unwrap(), self.log.last.height);
+        self.ledger.archives = archives.iter().cloned().collect();
+        self.ledger.start().unwrap();
+        for member in 0..3 {
+            call(&self.ledger, member, seen(&self.inboxes.last().unwrap().round)).await.unwrap();
+        }
+        for inbox in &self.inboxes {
+            assert_eq!(self.ledger.inbox(inbox.round.header.round).await, *inbox);
+        }
+        self.assert_proves(self.batches.len()).await;
+        let next = self.log.clone().append(self.log.last.log_time_ms + 1, Vec::new());
+        self.ledger.post(&[&next]).await.unwrap();
+    }
+
+    async fn assert_proves(&self, height: usize) {
+        let batch = &self.batches[height - 1];
+        let (position, id) = (batch.header().first, *batch.entries.transactions()[0].id());
+        assert_eq!(self.ledger.inclusion_at(position).await, Ok((id, Settled(position))));
+    }
+}
+
+#[tokio::test]
+async fn a_restore_passes_over_old_batches_that_no_archive_has() {
+    let without = async |lost: &[u64]| {
+        let mut story = Story::of(4).await;
+        let archive = story.archive("archive").await;
+        for &chunk in lost {
+            let path = story.object(Object::Batches(Chunk(chunk)));
+            if chunk == 0 { fs::remove_file(path) } else { fs::write(path, "cut") }.unwrap();
+        }
+        lose_directories(&mut story.ledger);
+        story.assert_restores(&[archive]).await;
+        for chunk in (0..3).filter(|it| !lost.contains(it)) {
+            story.assert_proves(chunk as usize * 32 + 1).await;
+        }
+        let forgotten = &story.batches[0].entries.transactions()[0];
+        assert_ne!(story.ledger.inclusion(forgotten).await, Err(larkspur_api::Code::NotFound));
+        assert_eq!(story.ledger.metric("damaged_batches").await, 0);
+    };
+    tokio::join!(without(&[0]), without(&[1]), without(&[0, 1]));
+}
+
+#[tokio::test]
+async fn a_restore_passes_over_no_batch_whose_ids_the_ledger_still_needs() {
+    let mut story = Story::of(5).await;
+    let archive = story.archive("archive").await;
+    fs::remove_file(story.object(Object::Batches(Chunk(3)))).unwrap();
+    lose_directories(&mut story.ledger);
+    let error = story.restore(&[archive]).await.unwrap_err().to_string();
+    assert!(error.contains("batches/00000000/0003 is missing"), "{error}");
+}
+
+#[tokio::test]
+async fn a_restore_takes_the_settled_side_of_a_fork_from_the_second_archive() {
+    let mut story = Story::of(1).await;
+    let (mut log, mut batches) = (story.log.clone(), story.batches.clone());
+    batches.extend((0..Chunk::LEN).map(|_| log.append(log.last.log_time_ms + 1, Vec::new())));
+    let loser = story.archive_of("loser", &batches, &story.inboxes).await;
+    story.add_chunk().await;
+    lose_directories(&mut story.ledger);
+
+    // No round decides it yet.
+    let early = story.archive_of("early", &story.batches, &story.inboxes[..1]).await;
+    assert_eq!(story.restore(&[loser.clone(), early]).await.unwrap(), Chunk(0).last());
+    story.assert_restores(&[loser, story.archive("archive").await]).await;
+}
+
+#[tokio::test]
+async fn a_restore_needs_no_head_and_goes_on_without_an_archive_that_is_empty() {
+    let mut story = Story::of(2).await;
+    let archives = [archive_in(&story.ledger, "empty"), story.archive("archive").await];
+    fs::write(story.object(Object::Head), "rotten").unwrap();
+    lose_directories(&mut story.ledger);
+    story.restore(&archives[..1]).await.unwrap_err();
+    story.assert_restores(&archives).await;
+}
+
+#[tokio::test]
+async fn a_restore_takes_a_backup_whose_files_were_copied_in_any_order() {
+    const NAMES: [&str; 4] = ["headers", "rounds", "forced", "batches"];
+    let mut story = Story::of(1).await;
+    let copy = |ledger: &TestLedger, from: &str, to: &str| {
+        let paths = [from, to].map(|it| ledger.file(it));
+        assert!(Command::new("cp").arg("-a").args(paths).status().unwrap().success());
+    };
+    for time in 0..2 {
+        story.ledger.stop();
+        DIRS.iter().for_each(|dir| copy(&story.ledger, dir, &format!("{dir}-{time}")));
+        story.ledger.start().unwrap();
+        story.add_chunk().await;
+        story.add_chunk().await;
+    }
+    let archives = [story.archive("archive").await];
+    for later in 0..1 << NAMES.len() {
+        println!("copied later: {later:04b}");
+        lose_directories(&mut story.ledger);
+        for dir in DIRS {
+            fs::create_dir(story.ledger.file(dir)).unwrap();
+            for (bit, name) in NAMES.iter().enumerate() {
+                copy(&story.ledger, &format!("{dir}-{}/{name}", later >> bit & 1), dir);
+            }
+        }
+        let restored = Service::restore(story.ledger.config(), &archives, None, 7_200).await;
+        let reached = restored.map(|it| (it.height, it.round)).unwrap();
+        assert_eq!(reached, (story.log.last.height, Round(5)));
+        // The stores are ahead of every other file.
+        if later == 0b1000 {
+            story.assert_restores(&archives).await;
+        }
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "headers/00000000/0000 is missing")]
+async fn known_issue_no_restore_gets_past_old_headers_that_every_archive_has_lost() {
+    let mut story = Story::of(4).await;
+    let archive = story.archive("archive").await;
+    fs::remove_file(story.object(Object::Headers(Chunk(0)))).unwrap();
+    lose_directories(&mut story.ledger);
+    story.restore(&[archive]).await.map_err(|error| error.to_string()).unwrap();
+}
