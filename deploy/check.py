@@ -153,6 +153,8 @@ def check_every_named_metric_is_exported(network):
         named = set(re.findall(r"\blarkspur_\w+\b(?!::)", text))
         # Only a watcher on Ethereum has these. The system tests of posting look for them.
         named = {name for name in named if not name.startswith("larkspur_watcher_poster_")}
+        # This watcher has no archive. One that has exports what the follower does.
+        named = {name.replace("_watcher_archive_", "_follower_archive_") for name in named}
         assert named and named <= exported, f"{source} names {named - exported}"
 
 
