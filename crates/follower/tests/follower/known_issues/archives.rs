@@ -3,9 +3,7 @@
 use std::fs;
 
 use larkspur_archive::{Access, Archive, Chunk, Location, Object};
-use tokio::time::timeout;
 
-use super::PATIENCE;
 use crate::{
     archive::{archiving, grow, until_more_failures, until_whole},
     archive_recovery::wipe,
