@@ -56,7 +56,7 @@ impl Client {
     /// Asks the ledger and every member for closing proofs now, and returns all that is then known.
     /// It fails if none of them answers, or at [rival ones](Contradiction::RivalClosings).
     pub async fn refresh_committees(&self) -> Result<Committees, Error> {
-        self.network.ask_everyone(u64::MAX).await.map(|_| self.committees())
+        self.network.ask_everyone(|_| false).await.map(|_| self.committees())
     }
 
     /// Fetches the closing proofs that a proof of `epoch` needs. Once this has succeeded, a proof that
@@ -126,7 +126,7 @@ impl Network {
         if epoch <= self.certificates.newest().epoch() {
             return Ok(());
         }
-        let asked = self.ask_everyone(epoch).await.and_then(|is_newest_open| {
+        let asked = self.ask_everyone(|it| it.epoch() >= epoch).await.and_then(|is_newest_open| {
             let why = "too few members have answered to show that there are none";
             is_newest_open.then_some(()).ok_or(Refusal::new(Code::Unreachable, why).into())
         });
@@ -158,11 +158,14 @@ impl Network {
         is_known()
     }
 
-    /// Ends early once `epoch` is known. Each server is asked from the pinned epoch on, since only
-    /// that shows a rival of a closing proof that is already held.
+    /// Ends early once the newest committee is enough. Each server is asked from the pinned epoch on,
+    /// since only that shows a rival of a closing proof that is already held.
     ///
     /// Says whether a quorum of the newest committee has answered, and so has not closed its epoch.
-    async fn ask_everyone(&self, epoch: u64) -> Result<bool, Error> {
+    pub async fn ask_everyone(
+        &self,
+        is_enough: impl Fn(&Committee) -> bool,
+    ) -> Result<bool, Error> {
         let (pinned, mut outcome) = (self.pinned.epoch(), Err(Error::timed_out()));
         loop {
             let roster = self.roster();
@@ -176,7 +179,7 @@ impl Network {
                 .map(|url| self.ask_ledger(url, pinned).map(|answer| (false, answer)).boxed());
             let mut answers: FuturesUnordered<_> = servers.chain(ledgers).collect();
             let mut members = 0;
-            while self.certificates.newest().epoch() < epoch
+            while !is_enough(&self.certificates.newest())
                 && let Some((is_member, answer)) = answers.next().await
             {
                 members += usize::from(is_member && answer.is_ok());
@@ -184,8 +187,8 @@ impl Network {
             }
             self.check_running()?;
             // Members that have only now become known may know of their own successors.
-            let newest = self.certificates.newest().epoch();
-            if newest >= epoch || newest == roster.committee.epoch() {
+            let newest = self.certificates.newest();
+            if is_enough(&newest) || newest.epoch() == roster.committee.epoch() {
                 return outcome.map(|_| members >= roster.committee.quorum());
             }
         }

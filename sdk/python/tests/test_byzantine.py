@@ -27,6 +27,7 @@ from larkspur import (
     Transaction,
     Unknown,
     Verifier,
+    Wallet,
 )
 from larkspur._encoding import decode, encode_path
 from larkspur.v1 import common_pb2, ledger_pb2, member_pb2
@@ -948,3 +949,13 @@ async def test_a_stream_is_not_slowed_by_the_refusal_of_a_copy_that_it_has_left_
     for attempt in window:
         attempt.answer(attempt, PROOF)
     assert len(window) == 64 and len(await next_asked()) > 64
+
+
+@pytest.mark.parametrize("liar", [refuses("internal"), silent()])
+async def test_one_member_cannot_hide_that_a_token_is_refused(connect, liar, tmp_path):
+    client = await connect(liar, *[refuses("token_expired")] * 3, deadline_s=600)
+    Wallet.create(tmp_path)
+    wallet = Wallet(client, SenderKey.generate(), tmp_path)
+    async with asyncio.timeout(30):
+        outcomes = [await client.submit(TRANSACTION), await wallet.pay("k", b"5")]
+    assert {(type(it), it.last_refusal.code) for it in outcomes} == {(Unknown, "token_expired")}

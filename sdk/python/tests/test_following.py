@@ -7,8 +7,10 @@ from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import AsyncExitStack, aclosing
 from dataclasses import dataclass
 from hashlib import sha256
+from pathlib import Path
 from types import SimpleNamespace
 from typing import Any
+from unittest.mock import AsyncMock
 
 import grpc
 import pytest
@@ -28,6 +30,7 @@ from larkspur import (
     SenderKey,
     Unknown,
     Verifier,
+    Wallet,
     _catch_up,
 )
 from larkspur._crypto import SIG, tagged_hash
@@ -239,3 +242,22 @@ async def test_a_ledger_that_has_moved_is_found_through_the_members() -> None:
             assert await client.inclusion(world.proof.id) == world.proof
     finally:
         await server.stop(None)
+
+
+@pytest.mark.parametrize("at_members", [2, 0])
+async def test_a_frozen_server_does_not_hold_up_a_large_payment(
+    network: Start, at_members: int, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def frozen(*_: object) -> None:
+        await asyncio.Future()
+
+    world, _ = await network(0, at_members)
+    Wallet.create(tmp_path)
+    async with AsyncExitStack() as stack:
+        client = Client(world.pinned, Options(deadline_s=600 if at_members else 0.1))
+        stack.push_async_exit(client)
+        monkeypatch.setattr(client._catch_up._ledgers()[0], "call", frozen)
+        monkeypatch.setattr(client, "submit", AsyncMock(side_effect=RuntimeError("it was sent")))
+        paying = Wallet(client, SenderKey.generate(), tmp_path).pay("k", bytes(65_537))
+        with pytest.raises(Exception, match="it was sent" if at_members else "oversized"):
+            await asyncio.wait_for(paying, 30)

@@ -294,3 +294,19 @@ async def test_a_till_takes_only_the_payment_that_it_expects(it, monkeypatch):
     ]:
         with pytest.raises(Invalid, match=why):
             check(proof, **change)
+
+
+async def test_a_refusal_at_the_ledgers_address_does_not_end_the_sending(it):
+    refused = asyncio.Event()
+
+    async def wait_fate(_):
+        refused.set()
+        raise Refusal("unknown_path", "no such route")
+
+    async def submit(transaction):
+        await refused.wait()
+        return await it.client.submit(transaction)
+
+    client = Faulty(it.client, submit, deadline_s=120)
+    client.wait_fate = wait_fate
+    await it.ends(Paid, await Wallet(client, KEY, it.dir).pay("k", it.payload))

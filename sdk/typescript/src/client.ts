@@ -118,10 +118,10 @@ export class Client {
 
   /**
    * Asks the ledger and every member for closing proofs now. Throws a `Refusal` if none of them
-   * answers, and a `ForkError` at rival ones.
+   * answers, and a `ForkError` at rival ones. It waits for no more answers once `until` holds.
    */
-  async refreshCommittees(): Promise<Committees> {
-    await this.#epochs.askEveryone(this.#members.all);
+  async refreshCommittees(until?: (newest: Committee) => boolean): Promise<Committees> {
+    await this.#epochs.askEveryone(this.#members.all, until);
     return this.committees;
   }
 

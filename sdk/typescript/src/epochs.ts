@@ -3,6 +3,7 @@
 // retired members may stay silent about their successors, or be gone.
 
 import { binary, getAndClose, open, readJson } from "./http.js";
+import type { Committee } from "./proof/committee.js";
 import { type Committees, decodeClosingProofs } from "./proof/epochs.js";
 import { ensure } from "./proof/error.js";
 import { findEvidence } from "./proof/evidence.js";
@@ -73,12 +74,23 @@ export class Epochs {
   }
 
   /** Asks from the pinned epoch on, since only that shows a rival of a proof that is held. */
-  async askEveryone(memberUrls: readonly string[]): Promise<void> {
+  async askEveryone(
+    memberUrls: readonly string[],
+    until?: (newest: Committee) => boolean,
+  ): Promise<void> {
     const urls = [...this.#ledgerUrls(), ...memberUrls];
     const from = this.committees.pinned.epoch;
-    const answers = await Promise.allSettled(urls.map((url) => this.#ask(url, from)));
+    let isAnswered = false;
+    await new Promise<unknown>((end) => {
+      const ask = async (url: string) => {
+        await this.#ask(url, from);
+        isAnswered = true;
+        if (until?.(this.committees.newest)) end(undefined);
+      };
+      void Promise.allSettled(urls.map(ask)).then(end);
+    });
     this.throwIfStopped();
-    if (answers.every(({ status }) => status === "rejected")) {
+    if (!isAnswered) {
       throw new Refusal("unreachable", "No server gave its closing proofs.");
     }
   }

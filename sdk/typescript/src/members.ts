@@ -213,7 +213,7 @@ class HedgedRequest<T> {
       if (IN_DOUBT.includes(refusal.code)) this.#doubt = refusal;
     } else if (this.request.isFinal(refusal)) {
       this.#finals.push(refusal);
-      if (refusal.code === "already_sequenced") this.#doubt = refusal;
+      if (refusal.code === "already_sequenced") this.#doubt ??= noAnswer();
       const agreeing = this.#finals.filter(({ code }) => code === refusal.code).length;
       if (agreeing >= this.members.weakQuorum) {
         const certain = NEVER_TAKEN.includes(refusal.code) || !this.#mayBeTaken;

@@ -256,7 +256,9 @@ export class OrderedStream {
 
   #onRefusal(url: string, item: Item, refusal: Refusal, wasHead: boolean): void {
     const isInDoubt = IN_DOUBT.includes(refusal.code);
-    if (isInDoubt || refusal.code === "already_sequenced") item.doubt = refusal;
+    if (isInDoubt) item.doubt = refusal;
+    // It may be so, but the code counts only from more than f members.
+    else if (refusal.code === "already_sequenced") item.doubt ??= noAnswer();
     if (!isInDoubt && (wasHead || refusal.code !== "out_of_order")) {
       (item.refusals ??= new Map()).set(url, refusal);
     }

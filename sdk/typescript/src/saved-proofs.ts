@@ -45,7 +45,7 @@ export class SavedProofs {
    */
   async save(attempt: string, ours: Paid): Promise<Paid> {
     await this.#savePinned();
-    await this.#exchangeClosings();
+    await this.exchangeClosings();
     const digest = this.#unsignedRound(ours.proof);
     if (digest) await this.store.create(`round.${digest}`, utf8ToBytes("final\n"));
     for (const name of numbered(attempt, "proof")) {
@@ -59,7 +59,7 @@ export class SavedProofs {
 
   async #verify(proof: Uint8Array, saved: Transaction): Promise<Paid | ProofError> {
     const { id, payload, bytes } = saved;
-    await this.#exchangeClosings();
+    await this.exchangeClosings();
     try {
       const digest = this.#unsignedRound(proof);
       const roundDigest = digest && (await this.store.read(`round.${digest}`)) ? digest : undefined;
@@ -117,7 +117,7 @@ export class SavedProofs {
   }
 
   /** Learns the closing proofs in the store, and saves those that it lacks. */
-  async #exchangeClosings(): Promise<void> {
+  async exchangeClosings(): Promise<void> {
     for (let epoch = this.#unsavedEpoch; await this.#exchangeClosing(epoch);) {
       this.#unsavedEpoch = ++epoch;
     }

@@ -10,6 +10,7 @@ import { type CallOptions, type Client, DEFAULT_TIMEOUT_MS } from "./client.js";
 import { Ledger } from "./ledger.js";
 import { noAnswer } from "./members.js";
 import { decode } from "./proof/codec.js";
+import type { Committee } from "./proof/committee.js";
 import { ProofError } from "./proof/error.js";
 import { withJson } from "./proof/json.js";
 import { hasPayload, type Paid, paidBy } from "./proof/payment.js";
@@ -159,7 +160,7 @@ export class Wallet {
     try {
       for (let number = 0; ; number++) {
         const [attempt, successor] = [`${stem}.${number}`, `${stem}.${number + 1}.lktx`];
-        const transaction = await this.#claim(attempt, successor, order);
+        const transaction = await this.#claim(attempt, successor, order, call);
         if (!transaction) return { status: "cancelled" };
         if (await this.#store.read(successor)) continue;
         const undecided = [];
@@ -190,6 +191,7 @@ export class Wallet {
     attempt: string,
     successor: string,
     order: Order | undefined,
+    call: Call,
   ): Promise<Transaction | undefined> {
     const [name, store] = [`${attempt}.lktx`, this.#store];
     // Read first, so that the attempt was written before them.
@@ -201,7 +203,7 @@ export class Wallet {
     }
     if (!proposed) {
       await this.#requireWallet();
-      proposed = order ? await this.#sign(order) : CANCELLED;
+      proposed = order ? await this.#sign(order, call) : CANCELLED;
     }
     const saved = this.#decode(name, await store.create(name, proposed));
     if (
@@ -222,10 +224,13 @@ export class Wallet {
     await this.#store.create(MARK, MARK_TEXT);
   }
 
-  async #sign({ payload, isForced }: Order): Promise<Uint8Array> {
-    if (payload.length > this.#client.committee.parameters.maxPayloadBytes) {
+  async #sign({ payload, isForced }: Order, { signal }: Call): Promise<Uint8Array> {
+    const fits = ({ parameters }: Committee) => payload.length <= parameters.maxPayloadBytes;
+    if (!fits(this.#client.committee)) await this.#proofs.exchangeClosings();
+    if (!fits(this.#client.committee)) {
       // It may have been raised. If nobody answers, nothing is signed beyond the known limit.
-      await this.#client.refreshCommittees().catch(unlessRefusal);
+      const refreshing = this.#client.refreshCommittees(fits).catch(unlessRefusal);
+      await Promise.race([refreshing, sleep(MAX_TIMER_MS, signal)]);
     }
     const options = { expiryMs: BigInt(Date.now() + this.#lifetimeMs), ledgerOnly: isForced };
     return this.#sender.sign(this.#client.committee, payload, options).bytes;
@@ -285,7 +290,7 @@ export class Wallet {
     call: Call,
   ): Promise<Paid | "dead" | undefined> {
     const scope = new Scope(call.signal);
-    const run = async (work: Promise<Paid | "dead" | undefined>) => {
+    const run = async (work: Promise<Paid | "dead" | undefined>, isSending = false) => {
       try {
         const found = await work;
         if (found) scope.close();
@@ -294,14 +299,14 @@ export class Wallet {
         if (error instanceof Refusal) call.refusal = error;
         else if (!(error instanceof ProofError) && !scope.signal.aborted) throw error;
         // Nothing changes until the caller has mended its token.
-        if (call.refusal.retry === "never") scope.close();
+        if (isSending && call.refusal.retry === "never") scope.close();
         return undefined;
       }
     };
     try {
       const isForced = order?.isForced || transaction.ledgerOnly;
       const [sent, fate] = await Promise.all([
-        order && run(this.#send(transaction, isForced, call, scope.signal)),
+        order && run(this.#send(transaction, isForced, call, scope.signal), true),
         run(this.#fate(transaction, order ? PAUSE_MS : 0, scope.signal)),
       ]);
       return sent ?? fate;

@@ -8,6 +8,7 @@ import {
   findEvidence,
   Ledger,
   Refusal,
+  Sender,
   verifyAbsenceProof,
   verifyBatch,
   verifyEvidence,
@@ -54,6 +55,15 @@ test("a position without a proof is never reported as a refusal", async (t) => {
   assert.deepEqual([status, refusal.code], ["unknown", "already_sequenced"]);
 });
 
+test("one member's word that it has a position is not passed on", async (t) => {
+  const { urls } = await serve(t, refuses("already_sequenced"), refuses("overloaded"));
+  const client = new Client(committee, { memberUrls: urls, httpOnly: true });
+  for (const sender of [client, client.stream(new Sender(), { timeoutMs: 1_000 })]) {
+    const { status, refusal } = await sender.submit(good.transaction, { timeoutMs: 1_000 });
+    assert.deepEqual([status, refusal.code], ["unknown", "unreachable"]);
+  }
+});
+
 test("a pre-confirmation may be dated five minutes ahead, and no more", () => {
   const earliestMs = Number(good.certified.header.logTimeMs) - 300_000;
   verifyPreconfirmation(committee, good.bytes, earliestMs);
@@ -66,6 +76,7 @@ test("the ledger's stage must come with its own kind of proof", async (t) => {
   await assert.rejects(
     new Ledger(committee, urls[0]).inclusion(good.id, { timeoutMs: 1_000 }),
     Refusal,
+    Sender,
   );
 });
 

@@ -1,6 +1,9 @@
 // A client that pinned the first committee file, while the committee changes.
 
 import assert from "node:assert/strict";
+import { mkdtempSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
 import { test } from "node:test";
 
 import {
@@ -11,11 +14,13 @@ import {
   Sender,
   verifyEvidence,
   verifyPreconfirmation,
+  Wallet,
 } from "@larkspur/sdk";
 
 import { Epochs } from "../dist/epochs.js";
+import { within } from "../dist/time.js";
 import { story } from "./epoch-story.js";
-import { answers, base64, refuses, serve } from "./fakes.js";
+import { answers, base64, freezes, refuses, serve } from "./fakes.js";
 
 /**
  * The ledger, and one server for all of each epoch's members. `knows` says how many closing proofs
@@ -158,3 +163,18 @@ test("a ledger that has moved is found through the members", async (t) => {
   const { id } = verifyPreconfirmation(all, world.preconfirmation);
   assert.equal((await new Ledger(world.pinned).inclusion(id)).stage, "posted");
 });
+
+for (const members of [2, "old"]) {
+  test(`a frozen server does not hold up a large payment (members: ${members})`, async (t) => {
+    t.mock.method(AbortSignal, "timeout", () => new AbortController().signal);
+    const [{ pinned }, { urls }] = [await network(t, { members }), await serve(t, freezes)];
+    const client = new Client(pinned, { ledgerUrl: urls[0] });
+    client.submit = () => Promise.reject(new Error("it was sent"));
+    const dir = mkdtempSync(join(tmpdir(), "wallet-"));
+    t.after(() => rmSync(dir, { recursive: true }));
+    await Wallet.create(dir);
+    const [wallet, isRaised] = [new Wallet(client, new Sender(), dir), members !== "old"];
+    const paying = wallet.pay("k", new Uint8Array(65_537), { timeoutMs: isRaised ? 60_000 : 100 });
+    await assert.rejects(within(30_000, paying), isRaised ? /it was sent/ : { code: "oversized" });
+  });
+}

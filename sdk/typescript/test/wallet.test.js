@@ -19,6 +19,7 @@ import {
   Wallet,
 } from "@larkspur/sdk";
 
+import { signal } from "./fakes.js";
 import { Ledger, needsStandIn, startNetwork } from "./network.js";
 import { committees, vector } from "./vectors.js";
 
@@ -227,6 +228,17 @@ describe("a payment is made at most once", { concurrency: 4 }, () => {
     },
     needsStandIn,
   );
+
+  story("if the ledger's address refuses for good", async ({ payload, dir }) => {
+    const asked = signal();
+    const waitFate = async () => {
+      asked.resolve();
+      throw new Refusal("unknown_path", "No such route.");
+    };
+    const submit = (...call) => asked.promise.then(() => client.submit(...call));
+    const options = { ledger: { committees: ledger.committees, waitFate } };
+    return new Wallet(clientWith(submit), sender, dir, options).pay("k", payload);
+  });
 
   story("if one member falsely says that it has a position", async ({ faulty, payload }) => {
     const lies = [{ ...refused("already_sequenced"), status: "unknown" }];

@@ -14,7 +14,9 @@ use std::{
 
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use larkspur_api::{Refusal, Retry};
-use larkspur_proof::{Error as Flaw, SecretKey, Transaction, TransactionDraft, Via, codec::Codec};
+use larkspur_proof::{
+    Committee, Error as Flaw, SecretKey, Transaction, TransactionDraft, Via, codec::Codec,
+};
 use tokio::{
     sync::OnceCell,
     time::{Instant, sleep, timeout_at},
@@ -74,7 +76,9 @@ pub enum WalletError {
 /// [`deadline`](crate::Options::deadline), and may be dropped at any time.
 pub struct Wallet {
     /// How long each transaction lives. By default a minute, or half of the network's limit if that is less.
+    /// Unless you change it, `force` on Ethereum takes the whole limit, so as to get into a block.
     pub lifetime: Duration,
+    default_lifetime: Duration,
     client: Client,
     sender: SecretKey,
     files: Directory,
@@ -115,7 +119,16 @@ impl Wallet {
         let files = Directory::open(directory.as_ref())?;
         let unsaved_epoch = client.committee().epoch().into();
         let (has_saved_pinned, earlier) = Default::default();
-        Ok(Self { lifetime, client, sender, files, unsaved_epoch, has_saved_pinned, earlier })
+        Ok(Self {
+            lifetime,
+            default_lifetime: lifetime,
+            client,
+            sender,
+            files,
+            unsaved_epoch,
+            has_saved_pinned,
+            earlier,
+        })
     }
 
     /// Makes the payment that `key` names, unless it has been made. The key is yours, such as an
@@ -168,7 +181,7 @@ impl Wallet {
             // Read first, so that the attempt was written before them.
             let is_dead = self.files.read(&next).await?.is_some();
             let was_begun = is_dead || !self.proofs(&attempt).await?.is_empty();
-            let Some(transaction) = self.claim(&attempt, order, was_begun).await? else {
+            let Some(transaction) = self.claim(&attempt, order, was_begun, deadline).await? else {
                 return Ok(Payment::Cancelled);
             };
             if self.files.read(&next).await?.is_some() {
@@ -197,6 +210,7 @@ impl Wallet {
         attempt: &str,
         order: Option<Order<'_>>,
         was_begun: bool,
+        deadline: Instant,
     ) -> Result<Option<Transaction>, WalletError> {
         let name = transaction_name(attempt);
         let proposed = match (self.files.read(&name).await?, order) {
@@ -210,7 +224,7 @@ impl Wallet {
             (_, None) => self.require_wallet().await.map(|()| CANCELLED.to_vec())?,
             (_, Some(order)) => {
                 self.require_wallet().await?;
-                self.sign(order).await?.to_bytes()
+                self.sign(order, deadline).await?.to_bytes()
             }
         };
         let saved = self.decode(attempt, self.files.create(&name, &proposed).await?)?;
@@ -232,14 +246,26 @@ impl Wallet {
         Ok(())
     }
 
-    async fn sign(&self, Order { payload, via }: Order<'_>) -> Result<Transaction, WalletError> {
+    async fn sign(
+        &self,
+        Order { payload, via }: Order<'_>,
+        deadline: Instant,
+    ) -> Result<Transaction, WalletError> {
         self.exchange_closings().await?;
         let newest = || self.client.network.certificates.newest();
-        if payload.len() > newest().parameters().max_payload_bytes as usize {
+        let fits = |it: &Committee| payload.len() <= it.parameters().max_payload_bytes as usize;
+        if !fits(&newest()) {
             // The limit may have been raised. If nobody answers, nothing is signed beyond the known one.
-            _ = self.client.refresh_committees().await;
+            _ = timeout_at(deadline, self.client.network.ask_everyone(fits)).await;
         }
-        let draft = TransactionDraft { via, ..self.client.draft(payload, self.lifetime) };
+        let needs_a_block = via == Via::Ledger && self.client.is_on_ethereum();
+        let lifetime = if needs_a_block && self.lifetime == self.default_lifetime {
+            // The contract may not know a later limit than the pinned one yet.
+            Duration::from_millis(self.client.committee().parameters().max_lifetime_ms.into())
+        } else {
+            self.lifetime
+        };
+        let draft = TransactionDraft { via, ..self.client.draft(payload, lifetime) };
         let signed = draft.sign(&self.sender);
         Ok(signed.check_fits(&newest()).map(|()| signed)?)
     }
@@ -281,7 +307,7 @@ impl Wallet {
                 Step::Done => {}
                 Step::Refused(refusal) => match last_refusal.insert(refusal).code.retry() {
                     // Nothing changes until the caller has mended its token.
-                    Retry::Never => return None,
+                    Retry::Never if was_sent => return None,
                     Retry::CheckFate => is_submitting &= !was_sent,
                     _ => steps.extend(was_sent.then(|| send(PAUSE).map(|it| (true, it)).boxed())),
                 },

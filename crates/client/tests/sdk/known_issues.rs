@@ -32,6 +32,22 @@ async fn known_issue_an_old_copy_of_a_wallet_pays_a_key_again() {
     assert!(payments(&stage) < 2, "one key was paid twice");
 }
 
+#[tokio::test]
+#[should_panic(expected = "a settled payment stays unknown")]
+async fn known_issue_a_later_committee_file_cannot_finish_an_earlier_payment() {
+    let (stage, dir) = (stage().await, new_directory());
+    let settled = stage.transaction(0);
+    std::fs::write(dir.path().join("6b.0.lktx"), settled.to_bytes()).unwrap();
+    stage.ledger.chain.certify(&[settled]);
+
+    let cancel = async |pinned| wallet(pinned, stage.options.clone(), dir.path()).cancel("k").await;
+    let later = stage.fixture.successor(0..4, |_| {});
+    let by_later = cancel(&later).await.unwrap();
+    assert!(matches!(cancel(&stage.fixture).await, Ok(Payment::Paid(_))));
+    assert_ne!(by_later, Payment::Cancelled);
+    assert!(matches!(by_later, Payment::Paid(_)), "a settled payment stays unknown");
+}
+
 /// Whoever is asked for, it gives this excerpt.
 struct Omitting(Excerpt);
 

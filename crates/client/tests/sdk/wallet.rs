@@ -7,11 +7,16 @@ use std::{
     time::{Duration, SystemTime},
 };
 
+use axum::{extract::Request, middleware::map_request, routing::any};
 use futures::{
     FutureExt,
     future::{self, BoxFuture},
 };
-use larkspur_api::{server::epochs, v1::ledger_server::LedgerServer};
+use larkspur_api::{
+    Code,
+    server::epochs,
+    v1::{ledger_server::LedgerServer, member_server::MemberServer},
+};
 use larkspur_client::{
     Client, EthereumNode, ExpectedPayment, Fate, Options, Outcome, Payment, Refusal, Slot, Wallet,
     WalletError,
@@ -21,6 +26,7 @@ use larkspur_proof::{
     TransactionDraft, TxId, Via, fixtures::Fixture,
 };
 use tempfile::TempDir;
+use tokio_util::sync::CancellationToken;
 use tonic::service::Routes;
 
 use crate::{
@@ -228,4 +234,51 @@ async fn a_wallet_knows_what_it_paid_before_a_newer_committee_file_was_pinned() 
     let (stage, dir) = (stage().await, new_directory());
     let paid = wallet(&stage.fixture, stage.options, dir.path()).pay("order", b"5").await;
     assert_stays_paid(&stage.fixture.successor(4..8, |_| {}), dir.path(), paid.unwrap()).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn frozen_servers_hold_up_a_large_payment_no_longer_than_its_deadline() {
+    let (fixture, dir) = (Fixture::new(4), new_directory());
+    let frozen = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let ledger_url = Some(format!("http://{}", frozen.local_addr().unwrap()));
+    let deadline = Duration::from_millis(100);
+    let options = Options { deadline, ledger_url, ..offline(&fixture).await };
+    let (wallet, payload) = (wallet(&fixture, options, dir.path()), vec![0; 100_000]);
+    let ended = tokio::time::timeout(2 * deadline, wallet.pay("order", &payload)).await;
+    assert!(matches!(ended, Ok(Err(WalletError::Invalid(_)))), "{ended:?}");
+}
+
+#[tokio::test]
+async fn a_refusal_at_the_ledgers_address_does_not_end_the_sending_to_members() {
+    let (mut stage, dir) = (stage().await, new_directory());
+    let refused = CancellationToken::new();
+    let refuse = {
+        let refused = refused.clone();
+        move || {
+            refused.cancel();
+            let status = tonic::Status::from(Refusal::new(Code::UnknownPath, "no such route"));
+            future::ready(status.into_http::<axum::body::Body>())
+        }
+    };
+    let gateway = axum::Router::new().route("/larkspur.v1.Ledger/{*call}", any(refuse));
+    stage.options.ledger_url = Some(serve(gateway.into()).await);
+    for (id, member) in stage.fixture.committee.ids().zip(&stage.members) {
+        let refused = refused.clone();
+        let hold = move |request: Request| refused.clone().cancelled_owned().map(|()| request);
+        let member = Routes::new(MemberServer::new(member.clone())).into_axum_router();
+        stage.options.member_urls.insert(id, serve(member.layer(map_request(hold)).into()).await);
+    }
+    let paid = wallet(&stage.fixture, stage.options, dir.path()).pay("order", b"5").await;
+    assert!(matches!(paid, Ok(Payment::Paid(_))), "{paid:?}");
+}
+
+#[tokio::test]
+async fn on_ethereum_a_wallet_forces_with_the_greatest_lifetime() {
+    let (fixture, dir, start_ms) = (Fixture::new(4).on_chain(), new_directory(), now_ms());
+    let ethereum = Some(Arc::new(Contract(Mutex::default())) as _);
+    let options = Options { ethereum, ..offline(&fixture).await };
+    let paid = wallet(&fixture, options, dir.path()).force("order", b"5").await;
+    let Ok(Payment::Paid(paid)) = paid else { panic!("{paid:?}") };
+    let greatest_ms = u64::from(fixture.committee.parameters().max_lifetime_ms);
+    assert!((start_ms..=now_ms()).contains(&(paid.transaction.id().expiry_ms() - greatest_ms)));
 }

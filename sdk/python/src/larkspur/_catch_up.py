@@ -11,6 +11,7 @@ from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from typing import TypeVar
 
+from ._committee import Committee
 from ._epochs import ClosingProof, Committees
 from ._errors import Invalid, Refusal, SafetyViolation, require
 from ._evidence import Claim, Evidence
@@ -76,7 +77,9 @@ class CatchUp:
                 await asyncio.gather(*map(self.learn_from, members))
                 self._search_due = time.monotonic() + _ASK_LEDGER_AGAIN_AFTER_S
 
-    async def ask_everyone(self, members: list[Server]) -> None:
+    async def ask_everyone(
+        self, members: list[Server], until: Callable[[Committee], bool] | None = None
+    ) -> None:
         """Asks from the pinned epoch on, since only that shows a rival of a proof that is held."""
 
         async def answers(server: Server) -> bool:
@@ -85,9 +88,19 @@ class CatchUp:
                 return True
             return False
 
-        answered = await asyncio.gather(*map(answers, [*self._ledgers(), *members]))
+        calls = [asyncio.create_task(answers(it)) for it in (*self._ledgers(), *members)]
+        is_answered = False
+        try:
+            for call in asyncio.as_completed(calls):
+                is_answered |= await call
+                if is_answered and until and until(self._committees.newest):
+                    break
+        finally:
+            for task in calls:
+                task.cancel()
+            await asyncio.gather(*calls, return_exceptions=True)
         self.check_running()
-        if not any(answered):
+        if not is_answered:
             raise Refusal("unreachable", "no server gave its closing proofs")
 
     async def _watch_ledger(self) -> None:

@@ -142,14 +142,19 @@ class Client:
         for ledger in self._ledgers.values():
             await ledger.channel.close()
 
-    async def refresh_committees(self) -> Committees:
+    async def refresh_committees(
+        self, until: Callable[[Committee], bool] | None = None
+    ) -> Committees:
         """Asks the ledger and every member for closing proofs now.
+
+        It waits for no more answers once `until` holds of the newest committee.
 
         Raises `Refusal` if none of them answers. Once one epoch has two closing proofs, this and
         every call to the members raises `SafetyViolation`.
         """
         members = self._members
-        await self._catch_up.ask_everyone([members.servers[each] for each in members.current()])
+        servers = [members.servers[each] for each in members.current()]
+        await self._catch_up.ask_everyone(servers, until)
         return self.committees
 
     async def submit(self, transaction: Transaction) -> Outcome:

@@ -23,7 +23,7 @@ class SavedProofs:
         self._unsaved_epoch = self._committees.pinned.epoch
         self._has_saved_pinned = False
 
-    def _exchange_closings(self) -> None:
+    def exchange_closings(self) -> None:
         """Learns the closing proofs in the directory, and saves those that only the client has."""
         epoch = self._unsaved_epoch
         while self._exchange_closing(epoch):
@@ -54,7 +54,7 @@ class SavedProofs:
         """
         encoded = ours.proof.encoded
         self._save_pinned()
-        self._exchange_closings()
+        self.exchange_closings()
         if digest := self._unsigned_round(encoded):
             self._files.create(f"round.{digest.hex()}", b"final\n")
         for name in _numbered(attempt, "proof"):
@@ -90,7 +90,7 @@ class SavedProofs:
             yield copy
 
     def _verify(self, proof: bytes, saved: Transaction) -> Paid | Invalid:
-        self._exchange_closings()
+        self.exchange_closings()
         try:
             digest = self._unsigned_round(proof)
             if digest and self._files.read(f"round.{digest.hex()}") is None:

@@ -6,7 +6,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from ._chain import Preconfirmation
-from ._errors import Refusal
+from ._errors import Refusal, Retry
 from ._members import Members
 from ._stream import Attempt
 from ._transaction import Transaction
@@ -133,6 +133,9 @@ class Submission:
             self._end(Unknown(self._transaction, next(iter(self._sequenced.values()))))
         elif refusal := self._accepted_refusal(now):
             self._end(Refused(self._transaction, refusal))
+        elif lasting := [it for it in self._agreed_refusals() if it.retry == Retry.NEVER]:
+            # A member may have it, but sending it again cannot help.
+            self._end(Unknown(self._transaction, lasting[0]))
         elif left_s <= 0:
             self._end(Unknown(self._transaction, self._last_refusal))
         else:
@@ -158,6 +161,11 @@ class Submission:
         self._open[member] = attempt
         self._members.streams[member].send(attempt)
 
+    def _agreed_refusals(self) -> list[Refusal]:
+        codes = Counter(refusal.code for refusal in self._refusals.values())
+        verifier = self._members.verifier
+        return [r for r in self._refusals.values() if codes[r.code] > verifier.committee.max_faulty]
+
     def _accepted_refusal(self, now: float) -> Refusal | None:
         """A refusal is accepted only from more than f members, because one of them is honest."""
         committee, current = self._members.verifier.committee, self._members.current()
@@ -165,8 +173,7 @@ class Submission:
         self._refusals = {m: refusal for m, refusal in self._refusals.items() if m in current}
         if len(self._refusals) <= committee.max_faulty:
             return None
-        codes = Counter(refusal.code for refusal in self._refusals.values())
-        agreed = [r for r in self._refusals.values() if codes[r.code] > committee.max_faulty]
+        agreed = self._agreed_refusals()
         if permanent := [refusal for refusal in agreed if refusal.code in PERMANENT]:
             return permanent[0]
         if self._in_doubt or any(attempt.number is not None for attempt in self._open.values()):

@@ -9,6 +9,7 @@ from dataclasses import dataclass
 from itertools import count
 
 from ._client import Client
+from ._committee import Committee
 from ._directory import MARK, Directory
 from ._errors import DamagedWallet, Invalid, KeyReused, Refusal, Retry
 from ._ledger import Dead
@@ -123,7 +124,7 @@ class Wallet:
         while True:
             number = next(attempts)
             attempt, successor = f"{stem}.{number}", f"{stem}.{number + 1}.lktx"
-            transaction = await self._claim(attempt, successor, call)
+            transaction = await self._claim(attempt, successor, call, deadline)
             if transaction is None:
                 return Cancelled()
             if self._files.read(successor) is not None:
@@ -146,7 +147,9 @@ class Wallet:
             if found is None or is_clock_behind:
                 return Unknown(transaction, call.refusal)
 
-    async def _claim(self, attempt: str, successor: str, call: _Call) -> Transaction | None:
+    async def _claim(
+        self, attempt: str, successor: str, call: _Call, deadline: float
+    ) -> Transaction | None:
         """The attempt's transaction, or None if it is cancelled. The first caller decides."""
         name = f"{attempt}.lktx"
         # Read first, so that the attempt was written before them.
@@ -157,7 +160,11 @@ class Wallet:
             raise DamagedWallet(f"{path} has lost its transaction, as later files of its key show")
         if proposed is None:
             self._require_wallet()
-            proposed = _CANCELLED if call.payload is None else await self._sign(call.payload, call)
+            proposed = (
+                _CANCELLED
+                if call.payload is None
+                else await self._sign(call.payload, call, deadline)
+            )
         saved = self._decode(name, await asyncio.to_thread(self._files.create, name, proposed))
         ours = (self._sender.public, call.payload)
         if saved and call.payload is not None and (saved.sender, saved.payload) != ours:
@@ -171,11 +178,17 @@ class Wallet:
                 raise self._files.no_wallet()
             self._files.create(MARK, b"")
 
-    async def _sign(self, payload: bytes, call: _Call) -> bytes:
-        if len(payload) > self._client.committee.parameters.max_payload_bytes:
+    async def _sign(self, payload: bytes, call: _Call, deadline: float) -> bytes:
+        def fits(committee: Committee) -> bool:
+            return len(payload) <= committee.parameters.max_payload_bytes
+
+        if not fits(self._client.committee):
+            self._proofs.exchange_closings()
+        if not fits(self._client.committee):
             # It may have been raised. If nobody answers, nothing is signed beyond the known limit.
-            with suppress(Refusal):
-                await self._client.refresh_committees()
+            with suppress(Refusal, TimeoutError):
+                async with asyncio.timeout_at(deadline):
+                    await self._client.refresh_committees(until=fits)
         expiry_ms = _now_ms() + self._lifetime_ms
         return self._sender.sign(
             self._client.committee, payload, ledger_only=call.is_forced, expiry_ms=expiry_ms
@@ -216,7 +229,7 @@ class Wallet:
     ) -> Paid | Dead | None:
         """Sends the transaction while it asks for its fate, until either decides or both end."""
         pause_s = 0 if call.payload is None else _PAUSE_S
-        tasks = [asyncio.create_task(self._fate(transaction, pause_s))]
+        tasks = [asyncio.create_task(self._fate(transaction, call, pause_s))]
         if call.payload is not None:
             is_forced = call.is_forced or transaction.ledger_only
             send = (
@@ -264,6 +277,8 @@ class Wallet:
             if isinstance(outcome, Refused) and outcome.refusal.retry.is_final:
                 raise outcome.refusal
             call.refusal = outcome.refusal if isinstance(outcome, Refused) else outcome.last_refusal
+            if call.refusal and call.refusal.retry == Retry.NEVER:
+                raise call.refusal
             await asyncio.sleep(_PAUSE_S)
         return Paid(transaction, outcome.preconfirmation)
 
@@ -279,12 +294,19 @@ class Wallet:
                 call.refusal = refusal
             await asyncio.sleep(_PAUSE_S)
 
-    async def _fate(self, transaction: Transaction, after_s: float) -> Paid | Dead | None:
+    async def _fate(
+        self, transaction: Transaction, call: _Call, after_s: float
+    ) -> Paid | Dead | None:
         await asyncio.sleep(after_s)
-        # On Ethereum, a client without a node cannot ask.
-        with suppress(Invalid):
+        try:
             fate = await self._client.wait_fate(transaction)
             return fate if isinstance(fate, Dead) else Paid(transaction, fate.proof)
+        except Refusal as refusal:
+            # It says nothing of the sending, which goes on.
+            call.refusal = refusal
+        except Invalid:
+            # On Ethereum, a client without a node cannot ask.
+            pass
         return None
 
 
