@@ -577,6 +577,129 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [1398](1398-leads-left-by-the-testers-of-the-fixes.md) Leads that the testers of 0.2.0 and its fixes left.
 - [1399](1399-what-the-fixes-after-0-2-0-cost.md) What the fixes after 0.2.0 cost without faults.
 - [1315](1315-bug-four-floods-ran-out-before-their-test-was-done.md) Four floods ran out before their test was done.
+- [1400](1400-bug-a-raised-limit-made-true-payments-look-damaged.md) A signed transaction's size is no longer judged by a committee that may be out of date.
+- [1401](1401-bug-a-restarted-wallet-forgot-what-it-had-paid.md) A wallet keeps the closing proofs that its proofs need.
+- [1402](1402-bug-on-ethereum-a-wallet-forgot-that-it-had-paid.md) On Ethereum a wallet records which rounds were final, and a merchant's check can ask a node.
+- [1403](1403-bug-a-receipt-of-a-later-epoch-did-not-verify.md) A receipt rests on the ledger alone, and needs no closing proofs.
+- [1404](1404-bug-one-server-that-was-behind-made-a-true-proof-false.md) A proof of an unknown epoch is false only once a quorum knows of no such epoch.
+- [1405](1405-bug-a-wallet-whose-directory-was-missing-paid-again.md) A wallet is made only when asked for. No wallet can tell an old copy from the newest.
+- [1406](1406-bug-after-a-minute-of-pay-a-wallet-could-not-force.md) `pay` forces an attempt while that is still possible.
+- [1407](1407-bug-four-wrong-turns-in-wallets.md) Four leads on wallets from entry 1398 were real.
+- [1408](1408-bug-an-interrupted-command-left-files-that-stopped-its-next-run.md) One function writes every small file that a command makes, whole or not at all.
+- [1409](1409-bug-verify-passed-a-closing-proof-as-a-receipt.md) The caller, and not a file's bytes, says what `verify` is to prove.
+- [1410](1410-bug-a-lagging-node-brought-back-a-void-slot.md) A forced slot is judged by the block that showed it.
+- [1411](1411-bug-check-called-a-stalled-ledger-a-broken-promise.md) `check` judges only after rounds have closed without settling.
+- [1412](1412-bug-a-failed-first-start-upgraded-the-store.md) A member checks its ports, certificate and ledger's URL before it changes its store.
+- [1413](1413-bug-a-fate-rested-on-a-servers-word.md) Clients search the settled log where the ledger has pruned an id, or only a follower denies it.
+- [1414](1414-bug-a-newer-committee-file-made-a-wallet-forget.md) A wallet keeps the committee file that its proofs were checked by.
+- [1415](1415-audit-of-the-pinned-committee.md) Every use of the pinned committee, and the clients' tests on a changed network and on Ethereum.
+- [1416](1416-audit-of-denials.md) What each denial rests on, and the dropped errors on the way there.
+- [1417](1417-audit-of-what-a-reader-may-believe.md) Which fields of each kind of file are proved.
+- [1418](1418-two-wrong-answers-that-stay.md) Why an excerpt can omit an entry, and a runner without digests can miss a fork.
+- [1419](1419-bug-a-frozen-server-held-a-wallet-past-its-deadline.md) A wallet's search for a raised limit ends once the payload fits, or at the deadline.
+- [1420](1420-bug-one-servers-refusal-steered-a-payment.md) Three ways in which one server's refusal ended, delayed or mislabelled a payment.
+- [1421](1421-bug-on-ethereum-a-wallet-forced-with-a-short-life.md) On Ethereum a wallet forces with the greatest lifetime.
+- [1450](1450-bug-an-archive-that-hung-hid-every-other-source.md) An archive that hung hid every other source.
+- [1451](1451-bug-the-named-follower-never-repaired-a-batch.md) The named follower never repaired a damaged batch.
+- [1452](1452-bug-a-follower-never-asked-leavers.md) A follower never repaired its archive from members that were leaving.
+- [1453](1453-bug-a-follower-never-repaired-a-stored-round.md) A follower never repaired a stored round.
+- [1454](1454-bug-the-named-follower-never-found-a-committee-that-it-missed.md) The named follower never found a committee whose change it missed.
+- [1455](1455-bug-a-wiped-member-needed-the-ledger-once-the-founders-had-left.md) Once the founders had left, a wiped member needed the ledger.
+- [1456](1456-bug-a-follower-one-batch-behind-gave-no-forced-proof.md) A follower one batch behind a silent committee gave no forced proof.
+- [1457](1457-bug-a-short-outage-made-a-wiped-follower-drop-its-history.md) A short outage of an archive made a wiped follower drop its history.
+- [1458](1458-bug-nodes-waited-for-history-in-silence.md) Nodes waited for history in silence.
+- [1459](1459-bug-members-and-clients-needed-a-rounds-events.md) Members and clients could not get a round whose events their node had dropped.
+- [1460](1460-bug-a-rival-closing-proof-stopped-a-follower-until-a-restart.md) A rival closing proof stopped a follower until it was restarted.
+- [1461](1461-bug-a-dead-archive-filled-every-members-disk.md) A dead archive filled every member's disk.
+- [1462](1462-bug-a-member-cut-off-from-the-ledger-ignored-its-retention.md) A member that alone could not reach the ledger ignored its retention.
+- [1500](1500-bug-after-a-spike-a-watcher-offered-what-it-could-not-pay.md) After a spike, a watcher offered what it could not pay.
+- [1501](1501-bug-a-post-at-the-fee-limit-could-not-raise-its-tip.md) A post at the fee limit could not raise its tip.
+- [1502](1502-bug-a-restarted-watcher-did-not-outbid-its-own-post.md) A restarted watcher did not outbid its own post.
+- [1503](1503-bug-a-watcher-pruned-the-batch-that-its-next-post-needed.md) A watcher pruned the batch that its next post needed.
+- [1504](1504-bug-steady-forcing-delayed-settlement.md) Steady forcing delayed settlement.
+- [1505](1505-bug-a-rate-limit-kept-a-long-round-from-being-read.md) A rate limit kept a long round from being read.
+- [1506](1506-bug-late-finality-made-every-round-unverifiable.md) Late finality made every round unverifiable.
+- [1507](1507-bug-a-watcher-whose-node-had-lied-never-posted-again.md) A watcher whose node had lied never posted again.
+- [1508](1508-bug-deploy-succeeded-before-finality.md) `deploy` succeeded before finality.
+- [1509](1509-bug-force-said-expired-by-a-block-that-was-not-final.md) `force` said `expired` by a block that was not final.
+- [1510](1510-bug-force-closed-its-round-too-late.md) `force --wait` closed its round too late.
+- [1511](1511-bug-forcing-refused-a-lifetime-that-a-plan-had-allowed.md) Forcing refused a lifetime that a plan had allowed.
+- [1512](1512-the-lost-event-was-anvils.md) The event that every node lacked was lost by anvil.
+- [1513](1513-bug-commands-gave-up-on-a-follower-that-was-catching-up.md) Commands gave up on a follower that was catching up.
+- [1514](1514-bug-everyone-could-read-a-members-ethereum-url.md) Every user could read a member's Ethereum URL.
+- [1515](1515-one-proxy-for-a-providers-faults.md) One proxy for a provider's faults.
+- [1516](1516-verdicts-on-ethereums-limits-and-leads.md) Verdicts on Ethereum's limits and leads.
+- [1550](1550-bug-a-clock-chose-between-rival-drafts.md) Rival drafts rank by a start number that a quorum has synced, and no longer by the wall clock.
+- [1551](1551-bug-an-interrupted-copy-took-the-place-of-a-last-copy.md) A start knows a copy from its original by inode and time of birth, and guards last copies after any move.
+- [1552](1552-bug-one-rotten-header-stopped-the-ledger.md) A header that is intact in neither file comes back from its batch, or its digest from the next header.
+- [1553](1553-bug-five-gaps-in-drafts-and-catching-up.md) Five leads about drafts and catching up were bugs, and two break no promise.
+- [1554](1554-bug-an-old-copy-gave-a-slot-twice-on-the-same-machine.md) A run note outside both directories stops an old copy with no witness, and what no design can do beyond that.
+- [1555](1555-bug-a-ledger-that-kept-restarting-closed-no-round.md) The waits for witnesses of several starts add up, by the run note.
+- [1556](1556-bug-expired-was-said-early.md) Members say `expired` only by their own clocks, and the ledger only if a second clock agrees.
+- [1557](1557-bug-time-alone-confirmed-a-wrong-clock.md) A clock that is ahead dates rounds only as far as a batch or a sender confirms.
+- [1558](1558-bug-joiners-vouched-for-an-old-copy.md) A catch-up hears the leavers before it takes a change of committee that never settled.
+- [1559](1559-bug-posting-believed-what-it-had-not-verified.md) Striped posting goes by stored batches, takes over lost and false assignments, and forgets judgements.
+- [1560](1560-small-probes-filled-the-link.md) Posts that begin small fixed a very narrow link, and broke an ordinary one, so they were removed.
+- [1561](1561-bug-an-unreadable-file-stopped-every-start.md) Members with mirrors, and the ledger, replace a file that one disk cannot read.
+- [1562](1562-bug-a-backlog-larger-than-the-disk-never-settled.md) The ledger prunes by the settled log's time, and deletes an old store that the other has pruned.
+- [1563](1563-bug-one-ipv6-site-could-deny-forcing.md) Connections and the inbox are shared by site and by provider too, and three verdicts.
+- [1564](1564-bug-four-faults-of-the-run-note.md) The run note stopped true directories in two ways, and missed a first round and a jump.
+- [1600](1600-bug-one-member-informed-old-disks.md) Only a whole quorum informs a member that starts, so one Byzantine or stale member no longer lets old disks fork.
+- [1601](1601-bug-a-slow-clock-made-old-blocks-look-new.md) An Ethereum node informs a member only if it keeps the pace of the chain, and a batch in standby informs nobody.
+- [1602](1602-bug-a-paused-member-denied-from-its-old-log.md) `not_found` and `/readyz` wait for a question to a quorum that was asked after the request came.
+- [1603](1603-bug-a-member-that-was-behind-judged-by-old-limits.md) A member that may have missed a change of committee says why it is behind, and not `oversized`.
+- [1604](1604-bug-an-ordered-transaction-followed-a-mistyped-id.md) A member refuses an ordered transaction whose predecessor only resembles a certified id. The rule for batches is unchanged.
+- [1605](1605-bug-voters-took-a-plan-whose-joiners-could-not-sign.md) A closing block gets no vote unless a quorum of the next committee accepted it with their safety states.
+- [1606](1606-bug-nothing-checked-a-plans-ledger-url.md) `epoch sign` and `epoch submit` call the ledger at the URL to which a plan moves it.
+- [1607](1607-bug-a-spare-with-a-full-disk-said-standby.md) A spare that is short of disk says `disk_full`, and accepts no plan.
+- [1608](1608-bug-a-key-command-that-hung-froze-a-member.md) A member stands by while it reads its keys again, and ends a command that hangs.
+- [1609](1609-bug-a-quorum-of-old-disks-stopped-in-silence.md) No rule can safely bring back a quorum of old disks. Members now say that waiting will not help.
+- [1610](1610-leads-about-members.md) Verdicts on the leads about members: retired keys are not offered as new, and a pruner that is overtaken begins again.
+- [1611](1611-bug-a-quorum-hid-a-fork-behind-vouchers.md) Two headers of one height name their signers under any lifetime, with no history kept.
+- [1612](1612-bug-honest-members-banned-each-other-after-two-closing-proofs.md) A certificate of another branch is reported as a fork, and its sender is not banned.
+- [1613](1613-bug-a-change-of-committee-ended-the-doubt-of-a-jump.md) A member takes its doubt of a jump of its clock into the next epoch.
+- [1614](1614-bug-a-first-start-used-up-the-handover.md) A member's first start no longer counts against the limit on handovers.
+- [1615](1615-bug-a-joiner-was-slow-to-learn-of-the-close.md) A joiner that holds a plan asks for the closing proof after 300 ms of silence.
+- [1616](1616-bug-probes-for-pruned-batches-waited-for-a-timeout.md) A search passes over a probe once f+1 working peers say that they lack it.
+- [1617](1617-bug-positions-in-two-epochs-made-no-evidence.md) One transaction's positions in two epochs now make a file that all three verifiers accept.
+- [1618](1618-bug-members-had-no-second-opinion-on-a-jump.md) The stand-in's clock begins a member's doubt at a start, and ends one that it confirms.
+- [1619](1619-what-stays-open-for-members-and-evidence.md) Which open bugs of members and evidence have no fix, and which have one that is not built.
+- [1650](1650-bug-one-busy-address-shut-out-larger-transactions.md) One busy address shut out the larger transactions of others.
+- [1651](1651-bug-a-client-below-its-rate-was-refused.md) A client below its rate was refused.
+- [1652](1652-bug-a-half-closed-request-was-never-answered.md) A half-closed request was sequenced and never answered.
+- [1653](1653-bug-a-repeat-was-refused-as-overloaded.md) A repeat of a confirmed transaction was refused as overloaded.
+- [1654](1654-bug-a-client-drowned-in-its-own-copies.md) A client drowned in its own copies.
+- [1655](1655-bug-a-python-feed-gave-up.md) A Python feed gave up where the others wait.
+- [1656](1656-bug-an-outage-crashed-the-market-maker.md) An outage crashed the market maker.
+- [1657](1657-bug-a-busy-stream-with-a-short-lifetime-broke.md) A busy stream with a short lifetime broke.
+- [1658](1658-bug-an-alert-paged-on-a-healthy-network.md) An alert paged on a healthy network.
+- [1659](1659-bug-padding-froze-or-held-a-feed.md) Padding froze or held a feed.
+- [1660](1660-bug-dial-took-a-member-that-does-not-exist.md) `dial` took a member that does not exist, with no word.
+- [1661](1661-bug-a-member-with-a-key-command-could-not-join-again.md) A member with a `key_command` could not join again.
+- [1662](1662-bug-dropped-log-lines-were-not-counted.md) Dropped log lines were not counted.
+- [1700](1700-bug-any-404-counted-as-a-missing-object.md) Any 404 counted as a missing object.
+- [1701](1701-bug-one-lost-object-hid-intact-ones.md) One lost object hid the positions of intact ones.
+- [1702](1702-bug-a-wiped-follower-made-an-unmounted-archive-anew.md) A wiped follower made an unmounted archive anew.
+- [1703](1703-bug-verify-passed-a-copy-that-was-cut-short.md) `archive verify` passed a copy that was cut short.
+- [1704](1704-bug-verify-missed-a-gap-beyond-an-old-head.md) `archive verify` missed a gap beyond an old head.
+- [1705](1705-bug-a-symbolic-link-made-two-copies-of-one-archive.md) A symbolic link made two copies of one archive.
+- [1706](1706-bug-a-dead-mount-blocked-a-start.md) A dead mount under an archive blocked a start.
+- [1707](1707-bug-deleted-alarms-and-held-proofs-stayed-deleted.md) Deleted alarms and held proofs stayed deleted.
+- [1708](1708-bug-a-bucket-with-object-lock-took-no-write.md) A bucket with Object Lock took no write.
+- [1709](1709-bug-a-cold-closing-proof-stopped-all-archiving.md) A cold closing proof stopped all archiving.
+- [1710](1710-bug-a-bad-sector-in-an-archive-was-never-repaired.md) A bad sector in an archive was never repaired.
+- [1711](1711-bug-damage-to-a-pruned-batch-stopped-pruning.md) Damage to a pruned batch stopped pruning after a restart.
+- [1712](1712-bug-a-round-lost-with-a-chunk-stopped-pruning.md) A round that was lost with a chunk stopped pruning.
+- [1713](1713-bug-a-restore-took-a-forks-losing-side.md) A restore took a fork's losing side.
+- [1714](1714-bug-one-lost-head-stopped-a-restore.md) One lost head stopped a restore.
+- [1715](1715-bug-one-old-chunk-stopped-every-restore.md) One old chunk stopped every restore.
+- [1716](1716-bug-a-restore-refused-a-backup-of-a-running-ledger.md) A restore refused a backup of a running ledger.
+- [1717](1717-bug-the-chunk-that-held-up-pruning-waited-for-the-scrub.md) The chunk that held up pruning waited for the scrub.
+- [1718](1718-bug-no-alert-covered-a-watchers-archive.md) No alert covered a watcher's archive.
+- [1719](1719-bug-an-archive-of-what-is-settled-was-called-behind.md) An archive of what is settled was called behind.
+- [1720](1720-what-these-fixes-to-archives-left-open.md) What these fixes to archives left open.
+- [1740](1740-a-second-review-of-what-we-called-impossible.md) Eight claims that no fix is possible each leave one to try, and the others hold.
+- [1741](1741-five-groups-of-eased-tests.md) Most eased tests are as strict as they were, two assertions are back, and two tests stay narrower.
 
 ## The old words
 
