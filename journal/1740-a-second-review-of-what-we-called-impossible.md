@@ -27,4 +27,4 @@ Most of the arguments give two runs that look the same. Those are sound, but sev
 | [1617](1617-bug-positions-in-two-epochs-made-no-evidence.md): two positions in two epochs name nobody. [1611](1611-bug-a-quorum-hid-a-fork-behind-vouchers.md): nor do two behind vouchers. | Each signer is honest in one run that gives the same files. |
 | [1563](1563-bug-one-ipv6-site-could-deny-forcing.md): enough addresses deny forcing. | It holds while forcing costs nothing. Proof of work is a third price, beside a fee and a credential. |
 
-Entries 1406, 1600, 1602 and 1604, and the second table of 1619, describe choices or work that was not tried. In 1602, `expired` could wait for the same question to a quorum as `not_found` does.
+Entries 1406, 1600, 1602, 1604, 1618 and 1702, and the second table of 1619, describe choices or work that was not tried. In 1602, `expired` could wait for the same question to a quorum as `not_found` does.

@@ -8,7 +8,7 @@
 
 **Not chosen.** Letting the members overrule the wall clock. That would keep a sender from confirming it, but a Byzantine quorum could then stop forcing after any outage.
 
-**What is left.** Both known issues of the clock stay, and the specification now has [the argument](../docs/spec/ledger.md#what-no-rule-for-the-clock-can-know). It also says why
+**What is left.** Both known issues of the clock stay, and the specification now has [the argument](../docs/spec/ledger.md#what-one-clock-cannot-show). It also says why
 [a ledger that keeps restarting](../docs/spec/ledger.md#what-no-design-can-know) closes no round.
 
 **Cost.** After an outage, a Byzantine quorum can have the ledger force what expired during that outage, and say that it is not ready, until a sender confirms the wall clock. It could already keep it from being ready after one of half an hour.
