@@ -36,6 +36,8 @@ impl Ethereum {
         let (mut sender, mut wait, mut was_missing) = (Sender::new(self)?, Wait::default(), false);
         loop {
             let attempt = async {
+                // In this order, or the head could be of a fork that finality has since excluded.
+                let last_final = self.block(tag).await?.number;
                 let head = self.block(BlockNumberOrTag::Latest).await?;
                 match self.call(head, Settlement::closedInBlockCall { round: 0 }).await {
                     Err(Error::NoContract) => {
@@ -45,7 +47,7 @@ impl Ethereum {
                     deployed_in => {
                         let deployed_in: u64 = deployed_in?.saturating_to();
                         self.check().await?;
-                        Ok((deployed_in <= self.block(tag).await?.number).then_some(was_missing))
+                        Ok((deployed_in..=head.number).contains(&last_final).then_some(was_missing))
                     }
                 }
             };
@@ -64,11 +66,10 @@ impl Ethereum {
             return Err(Error::Setup(why));
         }
         let data = contract::deployment(&self.committee, self.contract.round_seconds);
-        match sender.offer(head, DEPLOYER, data).await {
-            // The proxy reverts if the contract has just been deployed.
-            Err(error) => self.check().await.map_err(|_| error),
-            Ok(_) => Ok(()),
-        }
+        let Err(error) = sender.offer(head, DEPLOYER, data).await else { return Ok(()) };
+        // The proxy reverts if the contract has just been deployed.
+        let has_contract = !self.provider.get_code_at(self.address()).await?.is_empty();
+        if has_contract { Ok(()) } else { Err(error) }
     }
 
     pub(crate) async fn force_until_final(
@@ -130,7 +131,10 @@ impl Ethereum {
         loop {
             let attempt = async {
                 let head = self.latest().await?;
-                let Some(round) = self.round_forced_in(head, id).await? else { return Ok(()) };
+                let Some(round) = self.round_forced_in(head, id).await? else {
+                    sender.release();
+                    return Ok(());
+                };
                 self.offer_close(&mut sender, head, round).await
             };
             // The forcing reports the same failures.

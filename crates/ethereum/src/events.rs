@@ -29,7 +29,7 @@ pub type Searches = BTreeMap<(Round, u64), Arc<Mutex<Search>>>;
 pub struct Search {
     /// The round's first transactions.
     found: Vec<Bytes>,
-    /// The first block of the page that had the last of them.
+    /// The block that had the last of them.
     found_from: u64,
     next_block: u64,
     page_blocks: u64,
@@ -82,7 +82,7 @@ impl Ethereum {
             }
         }
         if search.found.len() < count {
-            // A backend that lags may have left some out.
+            // A backend that lags, or cuts long answers short, may have left some out.
             search.next_block = search.found_from;
         }
         Ok(search.found.iter().take(count).cloned().collect())
@@ -110,14 +110,16 @@ impl Ethereum {
 impl Search {
     /// Takes the page from the next block up to `last_block`.
     fn add(&mut self, page: &[Log], last_block: u64) -> Result<(), Error> {
-        for event in page.iter().map(decode) {
-            let Forced { offset, transaction, .. } = event?;
+        for log in page {
+            let Forced { offset, transaction, .. } = decode(log)?;
             if offset as usize > self.found.len() {
                 self.next_block = self.found_from;
                 return Err(lost_event());
             } else if offset as usize == self.found.len() {
                 self.found.push(transaction);
-                self.found_from = self.next_block;
+                let block =
+                    log.block_number.filter(|it| (self.next_block..=last_block).contains(it));
+                self.found_from = block.unwrap_or(self.next_block);
             }
         }
         self.next_block = last_block.saturating_add(1);

@@ -158,8 +158,9 @@ impl<'a> Sender<'a> {
     async fn is_taken(&self, nonce: u64, accepted: Option<B256>) -> Result<bool, Error> {
         let (provider, from) = (&self.node.provider, self.account.signer.address());
         // The count may leave out one that waits for an earlier nonce, or for a lower base fee.
+        // The look-up may fail for hours while a node builds its index, and the count then decides.
         if let Some(hash) = accepted
-            && provider.get_transaction_by_hash(hash).await?.is_some()
+            && let Ok(Some(_)) = provider.get_transaction_by_hash(hash).await
         {
             return Ok(true);
         }

@@ -1,6 +1,6 @@
 //! One call's way through the faults.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use alloy::primitives::{Selector, U256, keccak256};
 use axum::{Json, extract::State, http::StatusCode};
@@ -81,6 +81,9 @@ impl Shared {
                 answer["error"]["data"] = selector(&faults.revert.take()?).into();
                 Some(answer)
             }
+            "eth_getTransactionByHash" if faults.is_indexing => {
+                Some(error(-32000, "the index is not ready"))
+            }
             "eth_call" => {
                 let at = params[1].get("blockHash").unwrap_or(&params[1]);
                 let is_at_finalized = at == "finalized" || *at == record.finalized_hash;
@@ -107,6 +110,13 @@ impl Shared {
         match method {
             BLOCK => self.block(url, params).await,
             SEND => self.send(url, params).await,
+            "eth_getLogs" => {
+                let mut answer = self.ask(url, method, params).await?;
+                if let Some(Value::Array(events)) = answer.get_mut("result") {
+                    events.truncate(self.faults.lock().max_events.unwrap_or(usize::MAX));
+                }
+                Ok(answer)
+            }
             _ => {
                 if let (Some(at), Some(stalled)) =
                     (params.get_mut(1), self.faults.lock().finalized_block)
@@ -121,6 +131,10 @@ impl Shared {
 
     async fn block(&self, url: &str, mut params: Value) -> Result<Value, StatusCode> {
         let (is_latest, is_finalized) = (params[0] == "latest", params[0] == "finalized");
+        while is_finalized && self.faults.lock().holds_finalized {
+            self.record.lock().has_held = true;
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
         let (fixed, lag_blocks) = {
             let (faults, mut record) = (self.faults.lock(), self.record.lock());
             record.heads += usize::from(is_latest);

@@ -30,12 +30,18 @@ pub struct Faults {
     pub finalized_block: Option<u64>,
     /// It lacks the state of that block, as geth does once it is 128 blocks old.
     pub lacks_finalized_state: bool,
+    /// Requests for the finalized block wait until this is cleared.
+    pub holds_finalized: bool,
     /// Every second request for the latest block reaches a backend that is this many behind.
     pub lag_blocks: u64,
+    /// It fails every look-up of a transaction by its hash, as while it builds that index.
+    pub is_indexing: bool,
     /// It has no events from earlier blocks.
     pub oldest_event_block: u64,
     /// It refuses to search more blocks than this for events.
     pub max_search_blocks: Option<u64>,
+    /// It gives only this many of a search's events, and no error.
+    pub max_events: Option<usize>,
     /// It refuses every nth of the other searches, in these words.
     pub refuses_searches: Option<(usize, String)>,
     /// The contract's error with which the next estimate of gas fails.
@@ -53,6 +59,7 @@ pub struct Faults {
 struct Record {
     calls: usize,
     heads: usize,
+    has_held: bool,
     searches: usize,
     sent_transactions: usize,
     refused_transactions: usize,
@@ -115,6 +122,11 @@ impl Node {
     /// How many of those asked for the latest block.
     pub fn heads(&self) -> usize {
         self.shared.record.lock().heads
+    }
+
+    /// Whether a request for the finalized block has had to wait.
+    pub fn has_held(&self) -> bool {
+        self.shared.record.lock().has_held
     }
 
     /// How many transactions it has passed straight on to anvil.

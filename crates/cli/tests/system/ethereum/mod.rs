@@ -11,6 +11,7 @@ mod known_issues;
 mod node;
 mod posting;
 mod providers;
+mod resending;
 
 use std::time::Duration;
 
