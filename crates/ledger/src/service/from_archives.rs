@@ -72,8 +72,8 @@ impl Ledger {
         let open = self.tip.borrow().round().next();
         let settling = self.archives.read(|it| async move { it.round(open).await }).await.ok();
         // Those that this round settles go alone, as it has their digests.
-        let listed =
-            settling.as_ref().and_then(|it| it.header().settled_height.0.checked_sub(from.0));
+        let settled = settling.as_ref().map(|it| it.header().settled_height).unwrap_or_default();
+        let listed = settled.0.checked_sub(from.0);
         let count = listed.map_or(u64::MAX, |it| it + 1).min(BATCHES_IN_A_READ.into());
         let batches = self.archives.batches(settling.map(Arc::new)).read(from, count as u32);
         let mut reads = batches.ready_chunks(BATCHES_IN_A_WRITE.into());
@@ -87,7 +87,14 @@ impl Ledger {
                 return Err(Code::DiskFull.into());
             }
             let mut batches = Vec::new();
-            let read = reads.into_iter().try_for_each(|read| read.map(|batch| batches.push(batch)));
+            let read = reads.into_iter().try_for_each(|read| {
+                let batch = read?;
+                if batch.header().height > settled && self.awaits_leavers(&batch) {
+                    return Err(Refusal::from(Code::CatchingUp));
+                }
+                batches.push(batch);
+                Ok(())
+            });
             let taken = self.ask(|to| Command::Post(batches, to)).await?;
             taken?;
             read?;

@@ -1,10 +1,11 @@
 //! The ledger takes from its archives what members no longer have (G17, G22f, G29).
 
-use std::fs;
+use std::{fs, time::Duration};
 
 use larkspur_archive::{Access, Archive, Archives, Chunk, EncodedChunk, Head, Location, Object};
 use larkspur_ledger::{Restored, Service};
 use larkspur_proof::{codec::Codec, merkle::History, *};
+use tokio::time::timeout;
 
 use crate::{
     snapshot::Snapshot,
@@ -147,4 +148,47 @@ async fn a_restore_that_is_refused_does_not_let_the_next_start_give_up_last_copi
     let archive = Past::of(&ledger).await.archive(&ledger, 2).await;
     Service::restore(ledger.config(), &[archive], None, 3_600).await.expect_err("the ledger runs");
     assert!(!ledger.copies("other-directory-lost").iter().any(|mark| mark.exists()));
+}
+
+/// An archive whose second batch closes the epoch. That was while the ledger was down, so the successors
+/// have synced nothing.
+async fn with_an_unsettled_change(ledger: &TestLedger) -> Archive {
+    let (mut log, next) = (ledger.fixture.log(), ledger.fixture.successor(10..14, |_| ()));
+    let mut batches = vec![log.append(1, Vec::new()), log.close(2, &next)];
+    batches.extend((3..=Chunk::LEN).map(|time_ms| log.append(time_ms, Vec::new())));
+    let (archive, certified) =
+        (archive_in(ledger, "archive"), batches.last().unwrap().certified.clone());
+    let batches = batches.iter().map(|it| it.to_bytes().into()).collect();
+    archive.write_chunk(&EncodedChunk::new(Chunk(0), batches).unwrap()).await.unwrap();
+    archive.write_head(&Head { certified, round: Round(0) }).await.unwrap();
+    archive
+}
+
+#[tokio::test]
+async fn an_old_copy_hears_the_leavers_before_it_takes_an_unsettled_change_from_its_archive() {
+    let mut ledger = TestLedger::new();
+    let old = Snapshot::of(&ledger);
+    // No witness brings this, so the catch-up does not end.
+    ledger.force(&ledger.transactions::<1>()[0]).await.unwrap();
+    let round = ledger.close().await.round;
+    old.put_back(&mut ledger);
+    ledger.archives = Archives::from_iter([with_an_unsettled_change(&ledger).await]);
+    ledger.start().unwrap();
+    call(&ledger, 0, seen(&round)).await.unwrap();
+    let posted = async || ledger.metric("posted_height").await;
+    eventually("it reads the archive", async || posted().await > 0).await;
+    let takes_it = || eventually("it takes the change", async || posted().await > 1);
+    timeout(Duration::from_secs(2), takes_it()).await.expect_err("it has not heard the leavers");
+    for member in 1..3 {
+        call(&ledger, member, seen(&round)).await.unwrap();
+    }
+    takes_it().await;
+}
+
+#[tokio::test]
+async fn a_restore_stops_before_a_change_that_never_settled() {
+    let mut ledger = TestLedger::new();
+    let archive = with_an_unsettled_change(&ledger).await;
+    lose_directories(&mut ledger);
+    assert_eq!(restore(&ledger, &[archive]).await.height, Height(1));
 }

@@ -83,7 +83,8 @@ impl Ledger {
         Ok(())
     }
 
-    /// No round vouches for these, so it stops where two archives differ.
+    /// No round vouches for these, so it stops where two archives differ. It also stops before the end
+    /// of an epoch, whose members the running ledger must hear first (G22f).
     async fn feed_unsettled(&self, sources: &Sources) -> Result<(), ServiceError> {
         while self.posted_header().height < sources.height {
             let (posted, round) = (self.posted_header(), self.tip.borrow().round());
@@ -101,7 +102,9 @@ impl Ledger {
             };
             let is_agreed = |&(at, batch): &(usize, &Batch)| {
                 let mut others = runs.iter().filter_map(|run| run.get(at));
-                batch.header().round() <= round && others.all(|it| it.header() == batch.header())
+                batch.header().round() <= round
+                    && ClosingProof::of(batch).is_none()
+                    && others.all(|it| it.header() == batch.header())
             };
             let agreed = Vec::from_iter(
                 longest.iter().enumerate().take_while(is_agreed).map(|it| it.1.clone()),
