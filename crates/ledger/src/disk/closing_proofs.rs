@@ -4,9 +4,8 @@
 use std::{fs, sync::Arc};
 
 use larkspur_proof::{ClosingProof, Committee, Committees, Height};
-use larkspur_store::durable;
 
-use super::{At, Disk, DiskError};
+use super::{Disk, DiskError};
 
 /// A `.lkcp` file. It needs no checksum, as its signatures are verified.
 const FILE_NAME: &str = "closing-proofs";
@@ -14,14 +13,7 @@ const FILE_NAME: &str = "closing-proofs";
 impl Disk {
     /// Call it before the last one's batch is written. If that never is, a start ignores the proof.
     pub(crate) fn save_closing_proofs(&self, known: &Committees) -> Result<(), DiskError> {
-        let (mut contents, bytes) = (self.small_files.lock(), known.closing_proofs());
-        for path in self.dirs.both().map(|dir| dir.join(FILE_NAME)) {
-            if !fs::read(&path).is_ok_and(|found| found == bytes) {
-                durable::replace(&path, &bytes).at(&path)?;
-            }
-        }
-        contents.insert(FILE_NAME, bytes);
-        Ok(())
+        self.small_files.replace(FILE_NAME, known.closing_proofs())
     }
 
     /// The committees of the posted log, by the closing proofs that either directory has.

@@ -38,12 +38,14 @@ pub(super) struct LastCopies<'a> {
     pub(super) origin: Origin,
     /// Whether the ledger last started with another store than these two.
     pub(super) is_new_pair: bool,
+    /// Whether it must find one intact copy of everything, as a copied directory can have holes anywhere.
+    pub(super) checks_all: bool,
 }
 
 impl LastCopies<'_> {
     /// Fails unless members still have the batch that `store` lacks, or the operator has given it up.
     pub(super) fn may_pass_over(&self, store: &Path, height: Height) -> Result<(), DiskError> {
-        if self.are_others_lost() || self.is_kept_by_members(height)? {
+        if are_others_lost(self.dirs, self.origin) || self.is_kept_by_members(height)? {
             return Ok(());
         }
         Err(DiskError::LastCopy(store.into(), format!("batch {height}")))
@@ -52,24 +54,18 @@ impl LastCopies<'_> {
     /// The intact records of `file` end at `reached`, and should at `end`. It fails if one directory
     /// is yet to get the damaged one, unless the operator has given that up.
     pub(super) fn may_copy(&self, file: &Mirror, reached: u64, end: u64) -> Result<(), DiskError> {
-        if reached >= end || self.are_others_lost() {
+        if reached >= end || are_others_lost(self.dirs, self.origin) {
             return Ok(());
         }
         let record = format!("the record at byte {}", LABEL_BYTES as u64 + reached);
-        file.only_copy_at(reached)?.map_or(Ok(()), |it| Err(DiskError::LastCopy(it.into(), record)))
+        let lacking = file.only_copy_at(reached)?.or(self.checks_all.then(|| file.first_path()));
+        lacking.map_or(Ok(()), |it| Err(DiskError::LastCopy(it.into(), record)))
     }
 
     /// The operator's word holds for one start.
     pub(super) fn use_up_marks(self) -> Result<(), DiskError> {
-        self.marks().try_for_each(|it| fs::remove_file(&it).and_then(|()| sync_name(&it)).at(&it))
-    }
-
-    fn are_others_lost(&self) -> bool {
-        matches!(self.origin, Origin::Backup) || self.marks().next().is_some()
-    }
-
-    fn marks(&self) -> impl Iterator<Item = PathBuf> {
-        self.dirs.both().map(|dir| dir.join(LOST_MARK)).into_iter().filter(|it| it.exists())
+        marks(self.dirs)
+            .try_for_each(|it| fs::remove_file(&it).and_then(|()| sync_name(&it)).at(&it))
     }
 
     /// Whatever their retention, by the history bound (R18).
@@ -85,4 +81,13 @@ impl LastCopies<'_> {
         let kept_from_ms = HistoryBound::new(self.committee, &state).log_time_ms();
         Ok(HeaderRecord::at(self.headers, height)?.header.log_time_ms >= kept_from_ms)
     }
+}
+
+/// Whether there is no replaced directory to go back to.
+pub(super) fn are_others_lost(dirs: &Directories, origin: Origin) -> bool {
+    matches!(origin, Origin::Backup) || marks(dirs).next().is_some()
+}
+
+fn marks(dirs: &Directories) -> impl Iterator<Item = PathBuf> {
+    dirs.both().map(|dir| dir.join(LOST_MARK)).into_iter().filter(|it| it.exists())
 }

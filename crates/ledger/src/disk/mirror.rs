@@ -79,6 +79,10 @@ impl Mirror {
         Ok(Self { copies: [first?, second?], label: label.encode(), end, writing, is_scrubbed })
     }
 
+    pub(super) fn first_path(&self) -> &Path {
+        &self.copies[0].path
+    }
+
     pub(super) fn end(&self) -> u64 {
         self.end.load(SeqCst)
     }

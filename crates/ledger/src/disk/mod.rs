@@ -8,6 +8,7 @@
 //! | `batches/` | posted batches, the index of their ids, and the commit point | the other directory has it, and posters have recent batches |
 //! | `last-certificate` | the certificate of the last posted batch, and is overwritten | the other directory has it, and so does `batches/` |
 //! | `closing-proofs` | those of the posted epochs, once there is one, and is replaced | the other directory has it, and so do members and followers |
+//! | `repeats` | pruned positions that an unabsorbed round repeats, once there is one, and is replaced | the other directory has it |
 //! | `pairing` | which two stores the ledger last started with | the next start writes it again |
 //! | `header-tree` | the Merkle tree of posted headers, in the first directory only | it is rebuilt from the headers |
 //!
@@ -29,6 +30,7 @@ mod mirror;
 mod open;
 mod pairing;
 mod recovery;
+mod repeats;
 mod restore;
 mod rounds;
 mod scrub;

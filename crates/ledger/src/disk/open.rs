@@ -13,9 +13,10 @@ use super::{
     header_tree::HeaderTree,
     interrupted,
     label::{Kind, Label, LedgerId},
-    last_copy::{LastCopies, Origin},
+    last_copy::{LastCopies, Origin, are_others_lost},
     mirror::Mirror,
     pairing, recovery,
+    repeats::Repeats,
     restore::{self, FoundStore},
     rounds::ROUND_BYTES,
     target, validity,
@@ -40,8 +41,10 @@ impl Disk {
         let shared = CommitPoint::reached_by_both(ledger, points);
         let saved = points.into_iter().flatten().reduce(CommitPoint::max);
         interrupted::disregard(&rounds, &headers, points);
+        let is_new_pair = !pairing::is_unchanged(dirs)?;
+        let checks_all = is_new_pair && pairing::exists(dirs) && !are_others_lost(dirs, origin);
         let [shared_rounds, shared_forced, mut shared_headers] =
-            compare(&rounds, &headers, shared)?;
+            compare(&rounds, &headers, Some(shared).filter(|_| !checks_all))?;
         shared_headers.end =
             header_repair::find_end(&headers, shared_headers.end, &stores, committee)?;
 
@@ -59,7 +62,6 @@ impl Disk {
         let committed_forced = saved.map_or(0, |point| point.forced_end);
         let forced_end = rounds.forced.find_end(open_start, committed_forced)?;
         let posted = posted_height(&headers, &stores, settled, saved)?;
-        let is_new_pair = !pairing::is_unchanged(dirs)?;
         let last_copies = LastCopies {
             dirs,
             committee,
@@ -68,6 +70,7 @@ impl Disk {
             settled,
             origin,
             is_new_pair,
+            checks_all,
         };
         last_copies.may_copy(&rounds.rounds, shared_rounds.end, round.0 * ROUND_BYTES)?;
         last_copies.may_copy(&rounds.forced, shared_forced.end, forced_end)?;
@@ -104,8 +107,18 @@ impl Disk {
         let committed = CommitPoint { posted, ..point };
         let is_provisional = committed != CommitPoint { ledger, posted, round, forced_end };
         let small_files = Arc::new(SmallFiles::new(dirs.clone()));
-        let batches =
-            BatchWriter::new(stores, headers.clone(), small_files.clone(), tree, rounds.clone());
+        let newest =
+            (posted > Height(0)).then(|| HeaderRecord::at(&headers, posted)).transpose()?;
+        let end_index = newest.map_or(0, |it| it.header.end_index());
+        let repeats = Repeats::open(dirs, small_files.clone(), end_index)?;
+        let batches = BatchWriter::new(
+            stores,
+            headers.clone(),
+            small_files.clone(),
+            repeats,
+            tree,
+            rounds.clone(),
+        );
         batches.commit_later(vec![super::stores::write_of([], &committed)])()?;
 
         let files = [rounds.rounds.clone(), rounds.forced.clone(), headers];
@@ -159,21 +172,23 @@ pub(super) fn commit_point(
 /// Compares the directories from the last round and the last header that both have committed, each
 /// of which vouches for all before it. Returns the offsets that it compared of the rounds, the forced
 /// transactions and the headers. Each range ends at the first record that neither has intact.
+/// Without `shared`, it compares them from the beginning.
 fn compare(
     rounds: &Rounds,
     headers: &Mirror,
-    shared: CommitPoint,
+    shared: Option<CommitPoint>,
 ) -> Result<[Range<u64>; 3], DiskError> {
+    let (round, posted) = shared.map(|it| (it.round, it.posted)).unwrap_or_default();
     let start_of_last = |count: u64, bytes| count.saturating_sub(1).saturating_mul(bytes);
     let compare_from = |file: &Mirror, offset: u64| {
         let ends_sooner = file.only_copy_at(offset.saturating_sub(1))?.is_some();
         let start = if ends_sooner { 0 } else { offset };
         Ok::<_, DiskError>(start..file.find_end(start, 0)?)
     };
-    let of_rounds = compare_from(&rounds.rounds, start_of_last(shared.round.0, ROUND_BYTES))?;
-    let last = (shared.round > Round(0)).then(|| rounds.record(shared.round)).transpose()?;
+    let of_rounds = compare_from(&rounds.rounds, start_of_last(round.0, ROUND_BYTES))?;
+    let last = (round > Round(0)).then(|| rounds.record(round)).transpose()?;
     let of_forced = compare_from(&rounds.forced, last.map_or(0, |last| last.forced_end))?;
-    Ok([of_rounds, of_forced, compare_from(headers, start_of_last(shared.posted.0, HEADER_BYTES))?])
+    Ok([of_rounds, of_forced, compare_from(headers, start_of_last(posted.0, HEADER_BYTES))?])
 }
 
 /// The directory that saved `point` gave receipts for the round after it. If the other directory

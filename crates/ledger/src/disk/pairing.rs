@@ -16,6 +16,11 @@ pub(super) fn is_unchanged(dirs: &Directories) -> Result<bool, DiskError> {
     Ok(dirs.both().iter().all(|dir| fs::read(dir.join(FILE_NAME)).is_ok_and(|it| it == now)))
 }
 
+/// Version 0.2.0 wrote none, and an upgrade must not take as long as a move.
+pub(super) fn exists(dirs: &Directories) -> bool {
+    dirs.both().iter().any(|dir| dir.join(FILE_NAME).exists())
+}
+
 pub(super) fn save(dirs: &Directories) -> Result<(), DiskError> {
     let (now, paths) = (describe(dirs)?, dirs.both().map(|dir| dir.join(FILE_NAME)));
     paths.iter().try_for_each(|path| durable::replace(path, &now).at(path))

@@ -102,6 +102,7 @@ pub(super) fn open_stores(
     }
     // A commit point follows its batches in both stores, so no crash leaves a store behind one.
     let is_copy = height < source_end.min(point.posted);
+    let mut is_unchecked = last_copies.checks_all;
     // A store passes over a batch only as it is opened, so each gap in the source takes a turn.
     loop {
         while height < posted && intact(&source.reader, height.next())?.is_none() {
@@ -116,6 +117,11 @@ pub(super) fn open_stores(
         let is_empty = std::mem::take(&mut begins_midway) && height.next() == source_start;
         let mut store =
             shorter.open((headers, committee), if is_empty { Height(0) } else { height }, point)?;
+        if std::mem::take(&mut is_unchecked) {
+            unreadable_in_both(&store.reader, &source.reader)
+                .take_while(|&lacking| lacking <= source_end)
+                .try_for_each(|lacking| last_copies.may_pass_over(&source_path, lacking))?;
+        }
         // Before anything is appended, as holes are looked for most closely in the newest files.
         fill_holes(&Stores([&source, &store].map(StoreCopy::of)), headers)?;
         if (is_copy || last_copies.is_new_pair)
@@ -150,6 +156,12 @@ fn fill_holes(stores: &Stores, headers: &Mirror) -> Result<(), DiskError> {
         }
     }
     stores.repair(&group)
+}
+
+/// Reads all of `store`, and from `source` whatever fails. Each read marks the damage that it finds.
+fn unreadable_in_both(store: &Reader, source: &Reader) -> impl Iterator<Item = Height> {
+    let heights = store.heights().into_iter().flat_map(|it| it.start().0..=it.end().0).map(Height);
+    heights.filter(move |&height| [store, source].iter().all(|it| it.batch_bytes(height).is_err()))
 }
 
 /// The lowest batch that `store` is known to lack, and that `source` cannot supply.

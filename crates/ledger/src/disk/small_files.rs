@@ -33,6 +33,18 @@ impl SmallFiles {
         self.contents.lock().expect("nothing panics while the lock is held")
     }
 
+    /// Gives both directories this file, atomically and durably.
+    pub(super) fn replace(&self, name: &'static str, bytes: Vec<u8>) -> Result<(), DiskError> {
+        let mut contents = self.lock();
+        for path in self.dirs.both().map(|dir| dir.join(name)) {
+            if !fs::read(&path).is_ok_and(|found| found == bytes) {
+                durable::replace(&path, &bytes).at(&path)?;
+            }
+        }
+        contents.insert(name, bytes);
+        Ok(())
+    }
+
     /// How many copies [`Self::restore_missing`] would write. While a file is being written, this is
     /// the last count, so that a disk that hangs does not hang the admin port.
     pub(super) fn missing_copies(&self) -> usize {

@@ -90,6 +90,8 @@ impl Ledger {
         if closed_ms == 0 {
             return Ok(None);
         }
+        let lifetime_ms = committee.parameters().max_lifetime_ms.into();
+        self.batches.save_repeats(&self.rounds, &last.header, lifetime_ms, closed_ms)?;
         let bound = HistoryBound::new(
             &committee,
             &ChainState { closed_ms, ..ChainState::genesis(&committee) },

@@ -795,6 +795,90 @@ async fn an_interrupted_copy_with_the_newest_batch_does_not_replace_a_last_intac
     }
 }
 
+/// Replaces `moves` by a copy, with zeros in the file `name` where the other directory has rotted. The start
+/// must refuse, and the ledger then runs with the original again.
+fn try_a_copy_with_zeros(
+    ledger: &mut TestLedger,
+    moves: &str,
+    name: &str,
+    at: impl Fn(&[u8]) -> usize,
+) {
+    let (copy, original) = (Snapshot::of(ledger), ledger.file("unplugged"));
+    fs::rename(ledger.file(moves), &original).unwrap();
+    copy.put_back_only(ledger, moves);
+    for dir in DIRS {
+        edit(ledger, &format!("{dir}/{name}"), |bytes| {
+            let at = at(bytes);
+            bytes[at..at + 64].fill(0);
+        });
+    }
+    let started = ledger.start();
+    let is_refused = matches!(started, Err(ServiceError::Disk(DiskError::LastCopy(..))));
+    assert!(is_refused, "it gives up the last copy in {name}: {started:?}");
+    fs::remove_dir_all(ledger.file(moves)).unwrap();
+    fs::rename(original, ledger.file(moves)).unwrap();
+    ledger.start().unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_copy_with_zeros_within_an_old_file_does_not_replace_the_last_copy_of_a_batch() {
+    for moves in DIRS {
+        let Stage { mut ledger, posted, .. } = with_an_old_log_file().await;
+        try_a_copy_with_zeros(&mut ledger, moves, LOG_FILE, |it| start_of(&posted[0], it));
+        assert_eq!(ledger.inclusion(&posted[0]).await, Ok(Settled(at(0, 0))));
+    }
+}
+
+/// Version 0.2.0 wrote no `pairing`.
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+#[should_panic(expected = "it gives up the last copy")]
+async fn known_issue_a_move_together_with_the_upgrade_takes_a_copy_with_zeros() {
+    let Stage { mut ledger, posted, .. } = with_an_old_log_file().await;
+    ledger.copies("pairing").iter().for_each(|file| fs::remove_file(file).unwrap());
+    try_a_copy_with_zeros(&mut ledger, DIRS[1], LOG_FILE, |it| start_of(&posted[0], it));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_copy_with_zeros_within_an_old_round_does_not_replace_its_last_copy() {
+    const LIFETIME_MS: u32 = 20_000;
+    let mut ledger = TestLedger::with(fixtures::Fixture::with_lifetime(4, LIFETIME_MS), BY_HAND);
+    let forced = ledger.fixture.transaction(1, now_ms() + u64::from(LIFETIME_MS) - 100);
+    ledger.force(&forced).await.unwrap();
+    let first = ledger.close().await;
+    // Every start reads the rounds of the last lifetime, and may search as many again.
+    let mut old_ms = 0;
+    for _ in 0..16 {
+        old_ms = ledger.close().await.round.header.closed_ms;
+    }
+    let since_ms = old_ms + u64::from(LIFETIME_MS) + 1_000;
+    eventually("a lifetime passes", async || now_ms() > since_ms).await;
+    ledger.close().await;
+    for (name, moves) in ["forced", "rounds"].into_iter().zip(DIRS) {
+        ledger.stop();
+        try_a_copy_with_zeros(&mut ledger, moves, name, |_| 40);
+        assert_eq!(ledger.inbox(Round(1)).await, first);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_start_goes_on_with_a_bad_sector_in_any_one_file_of_a_store() {
+    let mut stage = Stage::new().await;
+    stage.ledger.restart();
+    stage.play_round().await;
+    stage.ledger.stop();
+    let (intact, mut refusals) = (Snapshot::of(&stage.ledger), Vec::new());
+    let stores = stage.ledger.copies("batches").map(|store| fs::read_dir(store).unwrap());
+    for file in Vec::from_iter(stores.into_iter().flatten().map(|it| it.unwrap().path())) {
+        intact.put_back(&mut stage.ledger);
+        let _failing = FailingReads::until_replaced(&file);
+        match stage.ledger.start() {
+            Ok(()) => stage.assert_nothing_is_lost().await,
+            Err(refusal) => refusals.push((file, refusal)),
+        }
+    }
+    assert!(refusals.is_empty(), "{refusals:?}");
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn headers_that_have_rotted_in_the_only_directory_are_written_again_from_their_batches() {
     for [stays, lost] in PAIRS {
@@ -946,6 +1030,36 @@ async fn an_old_directory_of_a_pruning_ledger_needs_no_room_for_two_stores() {
     ledger.start().unwrap();
     let is_kept = ledger.file("data-mirror/batches/set-aside/1/000000000002.log").exists();
     assert!(!is_kept, "the pruned batches still take room");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_start_that_was_killed_while_it_deleted_a_pruned_store_can_be_repeated() {
+    let mut ledger = TestLedger::new();
+    let (mut log, mut copies) = (ledger.fixture.log(), Vec::new());
+    for second in 1..=8 {
+        ledger.restart();
+        ledger.post(&[&log.append(second * 10_000, Vec::new())]).await.unwrap();
+        ledger.close().await;
+        ledger.stop();
+        copies.push(Snapshot::of(&ledger));
+    }
+    let committee = ledger.fixture.committee.clone();
+    let store = Store::open(ledger.file("data/batches"), committee, Default::default()).unwrap();
+    store.reader.prune(Height(5), u64::MAX, u64::MAX);
+    eventually("it prunes", async || *store.reader.heights().unwrap().start() > Height(4)).await;
+    drop(store);
+    copies[2].put_back_only(&mut ledger, "data-mirror");
+    let before = Snapshot::of(&ledger);
+    let files = fs::read_dir(ledger.file("data-mirror/batches")).unwrap().map(Result::unwrap);
+    let numbered = files.filter(|it| it.file_name().to_string_lossy().starts_with('0'));
+    let mut numbered = Vec::from_iter(numbered.map(|it| it.path()));
+    numbered.sort_by_key(|it| (it.extension().is_none_or(|it| it != "log"), it.clone()));
+    for deleted in 1..=numbered.len() {
+        before.put_back(&mut ledger);
+        numbered[..deleted].iter().for_each(|file| fs::remove_file(file).unwrap());
+        ledger.start().unwrap_or_else(|error| panic!("without {deleted} files: {error}"));
+        assert_eq!(ledger.metric("posted_height").await, 8);
+    }
 }
 
 #[test]

@@ -81,6 +81,24 @@ async fn old_copies_that_lack_only_rounds_wait_for_a_quorum_and_no_operator() {
     assert_eq!(ledger.force(&forced).await, Ok(Receipt(at(1, 0))));
 }
 
+/// Only a client has seen the first round, which settles a batch.
+#[tokio::test]
+#[should_panic(expected = "it has signed the round twice")]
+async fn known_issue_with_its_run_note_an_old_copy_signs_a_round_without_slots_twice() {
+    let mut ledger = noting();
+    let old = Snapshot::of(&ledger);
+    ledger.post(&[&ledger.fixture.log().append(1, Vec::new())]).await.unwrap();
+    let first = ledger.close().await;
+    old.put_back(&mut ledger);
+    ledger.start().unwrap();
+    call_as_a_quorum(&ledger).await;
+    let goes_on = eventually("it goes on", async || ledger.metric("catching_up").await == 0);
+    if timeout(30 * A_WHILE, goes_on).await.is_ok() {
+        ledger.close().await;
+        assert!(ledger.inbox(Round(1)).await == first, "it has signed the round twice");
+    }
+}
+
 #[tokio::test]
 async fn a_note_that_is_damaged_or_a_link_stops_nothing_and_no_link_is_followed() {
     let mut ledger = noting();
