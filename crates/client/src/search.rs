@@ -103,22 +103,25 @@ impl Client {
             let batch: Batch = next(feed).await?;
             let header = batch.header();
             if header.height != last.height.next()
+                || header.height > round.settled_height
                 || (last.height > Height(0) && header.parent != last.digest())
             {
                 return Err(Error::UNRELATED_PROOF);
             }
             let own = batch.positions().filter(|(_, it)| self::subject(it) == subject);
-            search.found.extend(own.map(|(position, it)| (*it.id(), position)));
+            let own = Vec::from_iter(own.map(|(position, it)| (*it.id(), position)));
+            // The batches may be forged, so they are proved whenever the finds double.
+            let before = search.found.len();
+            if (before + own.len()).checked_ilog2() > before.checked_ilog2() {
+                self.prove_settled(header).await?;
+            }
+            search.found.extend(own);
             last = header.clone();
             (search.last, search.is_proved) = (Some(last.clone()), false);
         }
         drop(feed);
         if !search.is_proved {
-            let answer = self.header_paths(vec![last.height.0]).await?;
-            let (FinalRound { header: by, .. }, paths) = answer.ok_or(Error::UNRELATED_PROOF)?;
-            if !last.is_in_history(&paths[0], by.settled_height.0, &by.settled_root) {
-                return Err(Error::UNRELATED_PROOF);
-            }
+            self.prove_settled(&last).await?;
             search.is_proved = true;
         }
         // The log may absorb a round long after the expiry of what that forced.
@@ -133,6 +136,13 @@ impl Client {
             search.round = Some(inbox.round.header);
         }
         Ok(())
+    }
+
+    async fn prove_settled(&self, header: &Header) -> Result<(), Error> {
+        let answer = self.header_paths(vec![header.height.0]).await?;
+        let (FinalRound { header: by, .. }, paths) = answer.ok_or(Error::UNRELATED_PROOF)?;
+        let is_settled = header.is_in_history(&paths[0], by.settled_height.0, &by.settled_root);
+        is_settled.then_some(()).ok_or(Error::UNRELATED_PROOF)
     }
 
     /// The last header, unverified, whose batch is too early for anything that expires from `expiry_ms` on.

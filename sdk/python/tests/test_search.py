@@ -2,8 +2,16 @@
 
 import asyncio
 import time
+from types import SimpleNamespace
+from unittest.mock import AsyncMock
+
+import pytest
+from conftest import vector
 
 from larkspur import Client, Dead, Refusal, SenderKey, Settled
+from larkspur._chain import Batch
+from larkspur._encoding import decode
+from larkspur._search import LogSearch
 
 KEY = SenderKey.generate()
 
@@ -24,3 +32,22 @@ async def test_the_settled_log_shows_what_was_paid_and_what_is_dead(dev):
         fate = await client.wait_fate(paid)
         assert isinstance(fate, Settled) and fate.proof.position == position
         assert isinstance(await client.wait_fate(unsent), Dead)
+
+
+@pytest.mark.parametrize(("beyond", "why"), [(0, "has not settled"), (1, "beyond the settled")])
+async def test_a_search_does_not_read_unproved_batches_until_they_end(monkeypatch, beyond, why):
+    encoded = vector("batches", "forced entries and a void slot")
+    batch = decode(encoded, Batch.read)
+    sought = max((it for _, it in batch.entries), key=lambda it: it.expiry_ms)
+    assert sought.expiry_ms > batch.header.log_time_ms
+
+    async def follow(*_):
+        yield encoded
+        raise AssertionError("it read on without a proof")
+
+    search = LogSearch(None, None, None, AsyncMock(return_value=None), None)
+    parent = SimpleNamespace(height=batch.header.height - 1, digest=batch.header.parent)
+    monkeypatch.setattr(search, "_last_too_early", AsyncMock(return_value=parent))
+    monkeypatch.setattr(search, "_follow", follow)
+    with pytest.raises(Refusal, match=why):
+        await search.find(sought, SimpleNamespace(settled_height=batch.header.height - beyond))

@@ -81,9 +81,13 @@ class Search {
       const { parent, height } = certified.header;
       const follows = last ? parent === last.digest : height === 1n;
       ensure(follows, "mismatch", "the batch does not follow the one before");
-      for (const { position, transaction } of entries) {
-        if (subjectOf(transaction) === subject) this.#found.set(transaction.id, position);
-      }
+      ensure(height <= round.settledHeight, "mismatch", "the batch is beyond the settled log");
+      const own = entries.filter(({ transaction }) => subjectOf(transaction) === subject);
+      // The batches may be forged, so they are proved whenever the finds double.
+      const before = this.#found.size;
+      if (Math.clz32(before + own.length) < Math.clz32(before))
+        await prove(certified.header, source);
+      for (const { position, transaction } of own) this.#found.set(transaction.id, position);
       this.#last = last = certified.header;
       if (last.logTimeMs >= expiryMs) break;
     }

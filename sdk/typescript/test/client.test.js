@@ -76,7 +76,6 @@ test("the ledger's stage must come with its own kind of proof", async (t) => {
   await assert.rejects(
     new Ledger(committee, urls[0]).inclusion(good.id, { timeoutMs: 1_000 }),
     Refusal,
-    Sender,
   );
 });
 

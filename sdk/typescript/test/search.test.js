@@ -5,7 +5,10 @@ import { test } from "node:test";
 
 import { Client, Committee, Refusal, Sender } from "@larkspur/sdk";
 
+import { Searches } from "../dist/search.js";
+import { refuses, serve } from "./fakes.js";
 import { Ledger, startNetwork } from "./network.js";
+import { committees } from "./vectors.js";
 
 class Unhelped extends Ledger {
   async inclusion(key, options) {
@@ -26,4 +29,24 @@ test("the settled log shows what was paid and what is dead", async (t) => {
   const { position } = (await client.submit(paid)).preconfirmation;
   assert.deepEqual((await ledger.waitFate(paid)).inclusion?.position, position);
   assert.equal((await ledger.waitFate(unsent)).status, "dead");
+});
+
+test("a search does not collect from unproved batches until they end", async (t) => {
+  const { urls } = await serve(t, (response, { pathname }) => {
+    if (pathname !== "/v1/feed") return refuses("not_found")(response);
+    response.end(`${JSON.stringify({ type: "batch", batch: "AA==", certified_header: "AA==" })}\n`);
+  });
+  const transaction = new Sender().sign(committees.of_4, "5");
+  const certified = { header: { height: 1n, logTimeMs: 1n, digest: "head" } };
+  const verifier = {
+    committees: { nearest: () => committees.of_4 },
+    certifiedHeader: () => certified,
+    batchData: () => ({ certified, entries: [{ transaction }] }),
+  };
+  const round = { settledHeight: 1n, settledDigest: "head" };
+  const source = { url: urls[0], signal: t.signal, verifier };
+  const finding = new Searches().find(transaction, round, source);
+  await assert.rejects(finding, { code: "not_found" });
+  const beyond = new Searches().find(transaction, { ...round, settledHeight: 0n }, source);
+  await assert.rejects(beyond, /beyond the settled/);
 });

@@ -21,6 +21,8 @@ pub struct Ledger {
     pub batches_per_round: Arc<OnceLock<u64>>,
     /// The height from which each feed of whole batches was asked for.
     pub batch_feeds: Arc<Mutex<Vec<u64>>>,
+    /// Once set, it finds a transaction only by its position.
+    pub has_pruned_ids: Arc<OnceLock<()>>,
     fixture: Arc<Fixture>,
 }
 
@@ -31,9 +33,9 @@ impl Ledger {
     pub const SWAPS_AT_EXPIRY: u64 = 667;
 
     pub fn new(fixture: &Fixture) -> Self {
-        let (rival, batches_per_round, batch_feeds) = Default::default();
+        let (rival, batches_per_round, batch_feeds, has_pruned_ids) = Default::default();
         let (chain, fixture) = (Chain::new(fixture), Arc::new(fixture.clone()));
-        Self { chain, rival, batches_per_round, batch_feeds, fixture }
+        Self { chain, rival, batches_per_round, batch_feeds, has_pruned_ids, fixture }
     }
 
     /// The first round that settles the whole log.
@@ -118,13 +120,19 @@ impl v1::ledger_server::Ledger for Ledger {
             .lock()
             .unwrap()
             .extend((!request.headers_only).then(|| chain.start(&request)));
-        for height in chain.start(&request)..=round.header.settled_height.0 {
+        let newest = chain.batches.borrow().len() as u64;
+        for height in chain.start(&request)..=newest {
             items.push(chain.item(height, request.headers_only).await);
         }
         Ok(Response::new(stream::iter(items).map(Ok).chain(stream::pending()).boxed()))
     }
 
     async fn lookup(&self, request: Request<v1::LookupRequest>) -> Result<Response<v1::Standing>> {
+        if self.has_pruned_ids.get().is_some()
+            && matches!(request.get_ref().by, Some(v1::lookup_request::By::Id(_)))
+        {
+            return Err(larkspur_api::Code::Pruned.into());
+        }
         let Preconfirmation { certified, id, entry, path, .. } =
             self.chain.find(request.into_inner())?;
         let ((round, tree), header) = (self.settle(1), certified.header().clone());

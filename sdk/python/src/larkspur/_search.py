@@ -55,7 +55,9 @@ class LogSearch:
             with as_refusal():
                 try:
                     last = await self._read_batches(search, sought, final)
-                    await self._prove(search, last)
+                    if not search.is_proved:
+                        await self._prove(last)
+                        search.is_proved = True
                 except Invalid:
                     search.last, search.round, search.found = None, None, {}
                     raise
@@ -74,19 +76,23 @@ class LogSearch:
                 batch = decode(await anext(feed), Batch.read)
                 follows = batch.header.parent == last.digest if last else batch.header.height == 1
                 require(follows, "mismatch", "the batch does not follow the one before")
-                search.found |= {it.id: at for at, it in batch.entries if _subject(it) == subject}
+                is_within = batch.header.height <= final.settled_height
+                require(is_within, "mismatch", "the batch is beyond the settled log")
+                own = {it.id: at for at, it in batch.entries if _subject(it) == subject}
+                # The batches may be forged, so they are proved whenever the finds double.
+                if (len(search.found) + len(own)).bit_length() > len(search.found).bit_length():
+                    await self._prove(batch.header)
+                search.found |= own
                 search.last = last = batch.header
                 search.is_proved = False
                 if last.log_time_ms >= sought.expiry_ms:
                     return last
 
-    async def _prove(self, search: _Search, last: Header) -> None:
-        if not search.is_proved:
-            if not (answer := await self.header_paths([last.height])):
-                raise Invalid("mismatch", "it has served a batch that it has not settled")
-            final, [path] = answer
-            last.check_among(path, final.settled_height, final.settled_root)
-            search.is_proved = True
+    async def _prove(self, header: Header) -> None:
+        if not (answer := await self.header_paths([header.height])):
+            raise Invalid("mismatch", "it has served a batch that it has not settled")
+        final, [path] = answer
+        header.check_among(path, final.settled_height, final.settled_root)
 
     async def _read_rounds(self, search: _Search, sought: Transaction, absorbed: int) -> None:
         """The log may absorb a round long after the expiry of what that forced."""

@@ -1,0 +1,38 @@
+//! The fate of a transaction whose id the ledger has forgotten.
+
+use larkspur_client::{Error, Fate};
+
+use crate::{
+    member::Behaviour,
+    stage::{Chain, Stage},
+};
+
+#[tokio::test]
+async fn a_search_does_not_collect_from_forged_batches_until_they_end() {
+    assert_forgery_is_noticed(&[&[1], &[2]]).await;
+}
+
+#[tokio::test]
+async fn a_search_does_not_read_beyond_the_settled_height() {
+    assert_forgery_is_noticed(&[&[], &[], &[]]).await;
+}
+
+/// The true log has two batches. `batches` has the salts of each forged one's transactions.
+async fn assert_forgery_is_noticed(batches: &[&[u64]]) {
+    let stage = Stage::new(&[Behaviour::Honest; 4]).await;
+    let (client, sought) = (stage.client().await, stage.transaction(0));
+    stage.ledger.has_pruned_ids.set(()).unwrap();
+    stage.ledger.chain.certify(&[stage.transaction(0)]);
+    stage.ledger.chain.certify_after(sought.id().expiry_ms() - Chain::START_MS, &[]);
+    let fate = stage.client().await.fate(&sought).await;
+    assert!(matches!(fate, Ok(Fate::Settled(_))), "{fate:?}");
+
+    // Their log time never reaches the expiry.
+    let forged = Chain::new(&stage.fixture);
+    for salts in batches {
+        forged.certify(&Vec::from_iter(salts.iter().map(|&it| stage.transaction(it))));
+    }
+    _ = stage.ledger.rival.set((forged, false));
+    let fate = client.fate(&sought).await;
+    assert!(matches!(fate, Err(Error::FalseProof(_))), "{fate:?}");
+}
