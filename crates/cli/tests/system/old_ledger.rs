@@ -30,10 +30,10 @@ pub async fn save(stage: &mut Stage, name: &str) {
 async fn power_off(stage: &mut Stage) {
     stage.cluster.kill_ledger().await;
     let key = stage.cluster.committee().file().ledger.key().unwrap();
-    for entry in fs::read_dir(std::env::temp_dir()).unwrap().map(Result::unwrap) {
-        if entry.file_name().to_string_lossy().starts_with(&format!("larkspur-ledger-{key}")) {
-            fs::remove_file(entry.path()).unwrap();
-        }
+    let files = fs::read_dir(stage.cluster.layout().dir()).unwrap().map(Result::unwrap);
+    let prefix = format!("larkspur-ledger-{key}");
+    for note in files.filter(|it| it.file_name().to_string_lossy().starts_with(&prefix)) {
+        fs::remove_file(note.path()).unwrap();
     }
 }
 

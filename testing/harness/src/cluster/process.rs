@@ -92,6 +92,8 @@ pub(super) struct Process {
     pub(super) earlier: Usage,
     /// Whether its keys were made by this program, and have not run yet.
     pub(super) is_new: bool,
+    /// Replaces the system's temporary directory, so that nothing is left there.
+    pub(super) temp_dir: Option<PathBuf>,
 }
 
 struct Running {
@@ -104,7 +106,16 @@ struct Running {
 impl Process {
     pub(super) fn new(name: String, command: Vec<OsString>, logs: &Path, group: i32) -> Self {
         let log = logs.join(format!("{name}.log"));
-        Self { name, command, log, group, running: None, earlier: Usage::default(), is_new: false }
+        Self {
+            name,
+            command,
+            log,
+            group,
+            running: None,
+            earlier: Usage::default(),
+            is_new: false,
+            temp_dir: None,
+        }
     }
 
     /// Does nothing if it is running.
@@ -115,6 +126,7 @@ impl Process {
             let mut command = Command::new(&self.command[0]);
             command.args(&self.command[1..]).process_group(self.group);
             command.env(larkspur_member::FIRST_START, std::mem::take(&mut self.is_new).to_string());
+            command.envs(self.temp_dir.iter().map(|dir| ("TMPDIR", dir)));
             let child = command.stdin(Stdio::null()).stdout(out?).stderr(err?).spawn();
             let child = child.doing_to("start", Path::new(&self.command[0]))?;
             self.running = Some(Running { child, paused: false, usage: Usage::default() });

@@ -127,7 +127,8 @@ impl Server {
         surroundings: &Surroundings,
     ) -> Self {
         let name = surroundings.layout.name_of(node);
-        let process = Process::new(name, command, surroundings.logs, surroundings.group);
+        let mut process = Process::new(name, command, surroundings.logs, surroundings.group);
+        process.temp_dir = Some(surroundings.layout.dir().to_owned());
         Self {
             process,
             disk,
