@@ -29,6 +29,10 @@ pub fn grow(chain: &mut Chain, to: u64) -> &mut Chain {
     (chain.log.last.height.0..to).fold(chain, |chain, height| chain.add(height..height + 1))
 }
 
+/// The store prunes a file once the next is full. One write of eight batches can take a file to 39, so
+/// that takes up to 71 large batches. This leaves room for two small ones.
+pub const TWO_FILES: u64 = 73;
+
 /// Batches of 1 MiB, whose transactions expire at once. The store prunes files of 32 MiB.
 pub fn grow_large(chain: &mut Chain, to: u64) -> &mut Chain {
     let (network, payload) = (chain.fixture.committee.network(), &[7; 64 << 10]);
@@ -127,7 +131,7 @@ async fn it_prunes_nothing_while_the_archive_is_down_forgets_or_keeps_wrong_byte
     tokio::spawn(plain.run(listener.await.unwrap()));
     store.behave(Behaviour::Down);
     stage.start();
-    settle_and_absorb(&stage, grow_large(&mut chain, 70)).await;
+    settle_and_absorb(&stage, grow_large(&mut chain, TWO_FILES)).await;
     let first_file = dir.path().join("log/000000000001.log");
     eventually("the other follower prunes", async || (!first_file.exists()).then_some(())).await;
 
@@ -153,7 +157,7 @@ async fn it_prunes_nothing_while_the_archive_is_down_forgets_or_keeps_wrong_byte
 async fn what_the_store_lost_long_after_it_was_written_is_written_again_before_it_is_pruned() {
     let (mut stage, mut chain, store) = archiving().await;
     stage.start();
-    stage.serve(0..4, grow_large(&mut chain, 70));
+    stage.serve(0..4, grow_large(&mut chain, TWO_FILES));
     until_whole(&stage, 64).await;
     store.poke(Object::Batches(Chunk(0)), None).await;
     store.poke(Object::Batches(Chunk(1)), Some("not a chunk".into())).await;

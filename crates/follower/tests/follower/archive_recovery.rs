@@ -107,7 +107,7 @@ async fn a_wiped_follower_does_not_fetch_what_it_would_prune_at_once() {
 async fn pruned() -> (Stage, Chain, Arc<FaultyStore>) {
     let (mut stage, mut chain, store) = archiving().await;
     stage.start();
-    settle_and_absorb(&stage, grow_large(&mut chain, 70)).await;
+    settle_and_absorb(&stage, grow_large(&mut chain, crate::archive::TWO_FILES)).await;
     until_pruned(&stage).await;
     until_metric(&stage, "archive_confirmed_height", 64).await;
     let whole = add_chunk(&mut chain);

@@ -70,10 +70,10 @@ impl Attack {
 
 pub fn against(server: Server, network: &Network) -> Vec<Attack> {
     let own = match server {
-        Server::Member => [of_the_log(network), of_a_member(network)].concat(),
+        Server::Member => [of_the_log(network), of_a_member(network), handover()].concat(),
         Server::Follower => [of_the_log(network), of_a_follower(network)].concat(),
         Server::Ledger => [of_the_ledger(network), of_the_settled_log(network)].concat(),
-        Server::FollowerAsLedger => [read_only(), of_the_settled_log(network)].concat(),
+        Server::FollowerAsLedger => [read_only(), of_the_settled_log(network), handover()].concat(),
     };
     [standard(server), reads(server, network), own].concat()
 }
@@ -102,6 +102,17 @@ fn standard(server: Server) -> Vec<Attack> {
         Attack::new(Kind::Garbage, "unknown fields", status(&[8, 0].repeat(200_000))),
     ];
     [calls, fixed(&["/v1/status", "/v1/epochs", "/v1/openapi.json"])].concat()
+}
+
+fn handover() -> Vec<Attack> {
+    let offer = |bytes| {
+        let closing_proof = vec![0xff; bytes].into();
+        Request::grpc("/larkspur.v1.Handover/Offer", &v1::OfferRequest { closing_proof })
+    };
+    vec![
+        Attack::new(Kind::Served, "only a question", offer(0)),
+        Attack::new(Kind::Garbage, "not a closing proof", offer(100_000)),
+    ]
 }
 
 fn reads(server: Server, network: &Network) -> Vec<Attack> {
