@@ -14,3 +14,4 @@ The Rust submitter refuses by itself only what no epoch could allow, and otherwi
 **Rejected.** To refresh before each check. With no network, that would still call the file damaged.
 
 **A wrong turn.** We also had `force` on Ethereum default to the newest committee's lifetime. An independent tester showed that this fails, as the contract learns a raised limit only when the closing batch is posted. It is the pinned file's again.
+`a_plain_force_works_while_the_contract_has_not_seen_a_raised_lifetime` was added after that fix.

@@ -10,5 +10,5 @@
 
 **Cost.** One more file, and one sync in each process that pays. A directory that only 0.2.0 has paid from lacks it: copy the old committee file there under that name.
 
-An independent tester found the same, and that `status`, `fate` and `receipt` called the ledger's proof of an earlier epoch false. They now exit with 1, and say to use the first file. No test shows that.
+An independent tester found the same, and that `status`, `fate` and `receipt` called the ledger's proof of an earlier epoch false. They now exit with 1, and say to use the first file. `after_three_changes_no_first_member_remains_and_every_payment_has_been_confirmed` checks that.
 A payment that was still unfinished when the later file was pinned also needs the earlier one.

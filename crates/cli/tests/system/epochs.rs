@@ -13,7 +13,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     settlement::{forgetful, released_at_ms, settle_past},
-    stage::{Stage, committee_of, metric, until},
+    stage::{Stage, committee_of, larkspur, metric, until},
     till::Till,
 };
 
@@ -71,6 +71,16 @@ async fn after_three_changes_no_first_member_remains_and_every_payment_has_been_
         assert_eq!(proof.header().epoch, epoch);
         newcomer.wait_honoured(proof).await.unwrap();
         assert!(matches!(newcomer.check(proof).await, Ok(Inclusion::Settled(_))));
+    }
+    // The newest file cannot check a proof of the first epoch, but that does not make it false.
+    let (dir, known) = (tempfile::tempdir().unwrap(), newcomer.committees());
+    let newest = serde_json::to_vec(known.newest().file()).unwrap();
+    fs::write(dir.path().join("committee.json"), newest).unwrap();
+    fs::write(dir.path().join("first.lktx"), held[0].transaction.as_ref().unwrap().bytes())
+        .unwrap();
+    for command in ["status", "fate", "receipt"] {
+        let (code, said) = larkspur(dir.path(), &format!("{command} first.lktx")).await;
+        assert!(code == 1 && format!("{said:?}").contains("first file"), "{command}: {said:?}");
     }
     stage.prove_that_it_signs(MemberId(2)).await;
     stage.finish().await;

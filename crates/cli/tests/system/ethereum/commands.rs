@@ -13,8 +13,9 @@ use std::{
 };
 
 use larkspur_api::{Code, Refusal, v1::LedgerStatusRequest};
+use larkspur_ethereum::Account;
 use larkspur_harness::cluster::Anvil;
-use larkspur_proof::{SettlementProof, codec::Codec};
+use larkspur_proof::{ClosingProof, SettlementProof, codec::Codec};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use tokio::{
@@ -199,4 +200,20 @@ async fn the_committee_file_fixes_the_contract_before_anyone_deploys_it() {
         "has the address",
     );
     assert_says(&run(dir, 1, &deploy).await, "has the address");
+}
+
+#[tokio::test]
+async fn a_plain_force_works_while_the_contract_has_not_seen_a_raised_lifetime() {
+    let (Bare { chain, first, .. }, dir) = (&Bare::deploy().await, tempfile::tempdir().unwrap());
+    let dir = dir.path();
+    let second = first.successor(0..4, |file| file.parameters.max_lifetime_ms *= 3);
+    let closing = ClosingProof::of(&first.log().close(1, &second)).unwrap();
+    fs::write(dir.join("epochs.lkcp"), closing.to_bytes()).unwrap();
+    let mut file = first.committee.file().clone();
+    file.ledger.url = "http://127.0.0.1:0".into();
+    file.members.iter_mut().for_each(|member| member.url = file.ledger.url.clone());
+    fs::write(dir.join("committee.json"), serde_json::to_vec(&file).unwrap()).unwrap();
+    chain.fund(Account::generate(&dir.join("gas.key")).unwrap().address(), 1).await.unwrap();
+    let force = "force exit --closing-proofs epochs.lkcp --ethereum-key gas.key";
+    run(dir, 0, &format!("{force} --ethereum-url {}", chain.url())).await;
 }
