@@ -203,3 +203,59 @@ async fn known_issue_no_restore_gets_past_old_headers_that_every_archive_has_los
     lose_directories(&mut story.ledger);
     story.restore(&[archive]).await.map_err(|error| error.to_string()).unwrap();
 }
+
+#[tokio::test]
+#[should_panic(expected = "it keeps the losing side")]
+async fn known_issue_a_restore_whose_only_archive_has_a_forks_losing_side_takes_that() {
+    let mut story = Story::of(1).await;
+    let (mut log, mut batches) = (story.log.clone(), story.batches.clone());
+    batches.extend((0..Chunk::LEN).map(|_| log.append(log.last.log_time_ms + 1, Vec::new())));
+    let loser = story.archive_of("loser", &batches, &story.inboxes).await;
+    story.add_chunk().await;
+    let settled = [story.archive("archive").await];
+    lose_directories(&mut story.ledger);
+    story.restore(&[loser]).await.unwrap();
+    let restored = Service::restore(story.ledger.config(), &settled, None, 7_200).await;
+    let is_whole = restored.as_ref().is_ok_and(|it| it.round == Round(2));
+    assert!(is_whole, "it keeps the losing side: {restored:?}");
+}
+
+/// A ledger on a backup whose `forced` ends with round 1, as the archive does, and whose batches have
+/// absorbed round 3. A quorum of members have shown it those rounds, and posted those batches.
+async fn started_on_a_torn_backup() -> TestLedger {
+    let mut story = Story::of(1).await;
+    let archives = [story.archive("archive").await];
+    let forced = story.ledger.copies("forced").map(|path| (fs::read(&path).unwrap(), path));
+    for _ in 0..3 {
+        story.add_chunk().await;
+    }
+    story.ledger.stop();
+    forced.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
+    assert_eq!(story.restore(&archives).await.unwrap(), story.log.last.height);
+    story.ledger.start().unwrap();
+    for inbox in &story.inboxes[..3] {
+        for member in 0..3 {
+            call(&story.ledger, member, seen(&inbox.round)).await.unwrap();
+        }
+    }
+    _ = story.ledger.post(&Vec::from_iter(&story.batches[96..])).await;
+    story.ledger
+}
+
+#[tokio::test]
+async fn a_torn_backup_signs_nothing_while_it_lacks_a_round_that_its_batches_have_absorbed() {
+    let ledger = started_on_a_torn_backup().await;
+    let says = ledger.admin("GET /readyz").await;
+    assert!(says.contains("is catching up, and lacks round 2"), "{says}");
+    let forced = ledger.force(&ledger.transactions::<1>()[0]).await;
+    assert_eq!(forced, Err(larkspur_api::Code::CatchingUp));
+}
+
+#[tokio::test]
+#[should_panic(expected = "the torn backup does not catch up")]
+async fn known_issue_a_torn_backup_that_is_newer_than_the_archives_does_not_catch_up() {
+    let ledger = started_on_a_torn_backup().await;
+    let caught_up = eventually("it has round 3", async || ledger.metric("round").await >= 3);
+    let caught_up = tokio::time::timeout(std::time::Duration::from_secs(5), caught_up).await;
+    caught_up.expect("the torn backup does not catch up");
+}

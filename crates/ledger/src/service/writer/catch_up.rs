@@ -208,7 +208,7 @@ impl Writer {
     pub(super) fn lack(&self) -> Option<Lack> {
         let (next, posted) = (self.state.next_slot(), self.state.posted().height);
         let drafted = self.chosen_draft().map(|it| it.end).unwrap_or_default();
-        let end = self.catch_up.as_ref()?.end().max(drafted);
+        let end = self.catch_up.as_ref()?.end().max(drafted).max(self.absorbed_end());
         Some(match self.next_round() {
             _ if next >= end => Lack::Members,
             Some((round, _)) if round.header.settled_height > posted => Lack::Batch(posted.next()),
@@ -217,14 +217,20 @@ impl Writer {
         })
     }
 
+    /// The batches of a torn backup can have absorbed rounds that it lacks (G29). It must not sign those anew.
+    fn absorbed_end(&self) -> Position {
+        Position { round: self.state.posted().round().next(), offset: 0 }
+    }
+
     /// Ends the catch-up at its target, but only once members have shown what they have.
     /// Call it after a sync. Returns what is wanted while it goes on.
     pub(super) fn finish_catch_up(&mut self) -> Result<Option<Wanted>, DiskError> {
         let is_waiting = self.turnout.is_none_or(|turnout| self.awaits_draft(turnout));
         let (slot, is_in_lull) = (self.state.next_slot(), self.is_in_lull());
+        let absorbed_end = self.absorbed_end();
         let Some(catch_up) = &mut self.catch_up else { return Ok(None) };
         catch_up.has_had_lull |= is_in_lull;
-        if is_waiting || slot < catch_up.end() {
+        if is_waiting || slot < catch_up.end().max(absorbed_end) {
             let mut round = slot.round;
             while catch_up.rounds.contains_key(&round) {
                 round = round.next();
