@@ -75,9 +75,16 @@ impl Archives {
             }
             Err(refusals) => {
                 tracing::debug!(%refusals, "no archive gives an object");
-                Err(Code::Internal.into())
+                let is_down = refusals.0.iter().any(|it| it.1.code == Code::Unreachable);
+                Err(if is_down { outage() } else { Code::Internal.into() })
             }
         }
+    }
+
+    /// What a node is told that fetches batches. It takes `internal` for damage, and may then give
+    /// them up, so an outage of an archive becomes `unreachable`.
+    pub fn refusal_for_a_node(refusal: Refusal) -> Refusal {
+        if refusal == outage() { Refusal { code: Code::Unreachable, ..refusal } } else { refusal }
     }
 
     /// [`Self::read`]s the batch at `height` whose header has this digest.
@@ -118,6 +125,10 @@ impl Archives {
         }
         Ok(())
     }
+}
+
+fn outage() -> Refusal {
+    Refusal::new(Code::Internal, "an archive that may have it cannot be reached")
 }
 
 /// An archive without a head may be a volume that is not mounted, so it cannot say `pruned`.

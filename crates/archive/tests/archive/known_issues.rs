@@ -27,3 +27,14 @@ async fn an_archive_that_hangs_does_not_hide_the_next() {
     }
     assert!(began.elapsed().as_secs() < 32, "every read waits for the archive that hangs");
 }
+
+#[tokio::test]
+#[should_panic(expected = "a new archive counts as broken")]
+async fn known_issue_a_read_of_what_an_archive_without_a_head_lacks_says_internal() {
+    let chain = Chain::of(64);
+    let archive = Stage::empty(&chain).archive;
+    archive.write_chunk(&chain.chunk(0)).await.unwrap();
+    let (archives, header) = (Archives::from_iter([archive]), chain.batches[40].header());
+    let refusal = archives.batch(header.height, header.digest()).await.unwrap_err();
+    assert_ne!(refusal.code, larkspur_api::Code::Internal, "a new archive counts as broken");
+}

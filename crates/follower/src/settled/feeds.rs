@@ -5,6 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::{Stream, StreamExt, stream};
 use larkspur_api::{Refusal, server::Connection};
+use larkspur_archive::Archives;
 use larkspur_logserver::{
     ledger::{Feed, Item, Start},
     log::Log,
@@ -71,7 +72,8 @@ impl Settled {
         let end = from.plus(count.into()).min(self.settled_height().next());
         let encode = |item: Item| if let Item::Batch(_, batch) = item { batch } else { None };
         let items = self.batches(connection, Some(Start::Height(from)), 1, false, encode)?;
-        let batches = items.filter_map(async |item| item.transpose());
+        let batches =
+            items.filter_map(async |item| item.map_err(Archives::refusal_for_a_node).transpose());
         Ok(batches.take(end.0.saturating_sub(from.0.max(1)) as usize).boxed())
     }
 

@@ -38,7 +38,15 @@ pub async fn first_around_gaps<F: Future<Output = Result<bool, Refusal>>>(
             }
         }
     }
+    if next_probe(&numbers, per_object, &unreadable).is_some() {
+        gap = gap.filter(|it| it.code != Code::Pruned).or(Some(gave_up()));
+    }
     Found { first: numbers.end, gap: gap.filter(|_| !numbers.is_empty()) }
+}
+
+/// The gap of a search that has not tried every object. It is not `pruned`, as one may be intact.
+pub fn gave_up() -> Refusal {
+    Refusal::new(Code::Internal, "the archive lacks too many objects to search it")
 }
 
 /// The middle of a run of `numbers` between the objects that begin at `unreadable`. The runs at the
@@ -73,6 +81,22 @@ mod tests {
         }
         for sought in [1, 3_000, 3_001, 999_000, 999_001, 999_002] {
             assert_found(sought, 1_000_000, |at| (3_001..=999_000).contains(&at)).await;
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_search_that_gives_up_does_not_say_pruned() {
+        for (end, read_s, code) in [
+            (1_000, 0, Code::Internal),
+            (9, 3, Code::Internal),
+            (129, 0, Code::Pruned),
+            (2, 9, Code::Pruned),
+        ] {
+            let holds = |_| async move {
+                tokio::time::sleep(Duration::from_secs(read_s)).await;
+                Err(Code::Pruned.into())
+            };
+            assert_eq!(first_around_gaps(1..end, 1, holds).await.gap.unwrap().code, code);
         }
     }
 }

@@ -97,7 +97,7 @@ async fn a_log_that_begins_in_a_lost_chunk_is_archived_as_far_as_it_goes_and_the
 }
 
 /// Overwrites `part` of a batch in both of the ledger's stores. That stands in for pruning.
-fn damage_at_the_ledger(stage: &Stage, part: &[u8]) {
+pub fn damage_at_the_ledger(stage: &Stage, part: &[u8]) {
     for dir in ["ledger", "ledger-mirror"] {
         let log = stage.config.data.with_file_name(dir).join("batches/000000000001.log");
         let at = fs::read(&log).unwrap().windows(part.len()).position(|it| it == part).unwrap();

@@ -8,6 +8,7 @@ mod archive_start;
 mod committee;
 mod epochs;
 mod files;
+mod handover;
 mod known_issues;
 mod ledger;
 mod member;

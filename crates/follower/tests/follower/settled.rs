@@ -13,7 +13,7 @@ use larkspur_proof::{
 };
 
 use crate::{
-    archive::{archiving, grow_large, settle_and_absorb, until_pruned, until_whole},
+    archive::{TWO_FILES, archiving, grow_large, settle_and_absorb, until_pruned, until_whole},
     stage::{Chain, Stage, eventually},
 };
 
@@ -148,8 +148,8 @@ async fn a_rebuilt_index_denies_no_id_of_a_pruned_batch() {
     // The first batch leaves the retention, and its transactions' expiry does not.
     grow_large(chain.add(0..2), 35);
     chain.batches.push(chain.log.append(250_000, Vec::new()));
-    settle_and_absorb(&stage, grow_large(&mut chain, 70)).await;
-    until_shown(&client, Height(70)).await;
+    settle_and_absorb(&stage, grow_large(&mut chain, TWO_FILES)).await;
+    until_shown(&client, Height(TWO_FILES)).await;
     until_pruned(&stage).await;
 
     let files = fs::read_dir(stage.watcher_file("log")).unwrap().map(|it| it.unwrap().path());
@@ -330,7 +330,7 @@ async fn what_it_has_pruned_comes_from_the_archive_and_is_never_denied() {
     let (mut stage, mut chain, store) = archiving().await;
     let (client, url) = stage.serve_settled().await;
     stage.start();
-    settle_and_absorb(&stage, grow_large(&mut chain, 70)).await;
+    settle_and_absorb(&stage, grow_large(&mut chain, TWO_FILES)).await;
     let whole = Chunk::of(chain.log.last.height).last();
     while chain.log.last.height < whole {
         chain.add(0..0);
@@ -362,8 +362,11 @@ async fn what_it_has_pruned_comes_from_the_archive_and_is_never_denied() {
     let (first, object) = (Key::Position(held[0].position()), Object::Batches(Chunk(0)));
     store.behave(Behaviour::Down);
     assert_eq!(refusal(first).await, Code::Internal);
+    let read = async || reader.unverified_batches(Height(1), 1).try_next().await.unwrap_err().code;
+    assert_eq!(read().await, Code::Unreachable);
     store.behave(Behaviour::ReadOnly);
     store.poke(object, Some(vec![0; 40 << 20].into())).await;
+    assert_eq!(read().await, Code::Internal);
     assert_eq!(refusal(first).await, Code::Internal);
     store.poke(object, None).await;
     assert_eq!(refusal(first).await, Code::Pruned);

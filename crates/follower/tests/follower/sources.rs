@@ -9,6 +9,7 @@ use larkspur_proof::Height;
 
 use crate::{
     archive::{archive, archiving, fill, grow, until_metric},
+    archive_losses::damage_at_the_ledger,
     member::Script,
     stage::{Stage, eventually},
 };
@@ -26,7 +27,8 @@ async fn a_follower_that_waits_says_what_it_lacks_and_whom_it_has_asked() {
         assert!(said.contains(part), "{said}");
     }
     stage.serve(0..4, chain.add(1..2));
-    until_metric(&stage, "waits_for_history", 0).await;
+    let has_it = async || (stage.metric("waits_for_history").await == 0).then_some(());
+    eventually("it waits no longer", has_it).await;
 }
 
 #[tokio::test]
@@ -48,4 +50,46 @@ async fn a_wiped_follower_gives_up_no_history_while_an_archive_is_down() {
     other.behave(Behaviour::Honest);
     stage.until_height(Height(100)).await;
     assert_eq!(stage.status().await["oldest_height"], 1);
+}
+
+/// Where a wiped follower's log begins, if only the ledger's archive has batch 33. That archive is
+/// down at first, or else looks empty.
+async fn oldest_height_after_an_outage_at_the_ledger(looks_empty: bool) -> serde_json::Value {
+    let (own, other) = (FaultyStore::new(), FaultyStore::new());
+    let (mut stage, mut chain) = Stage::with_ledger_archive(Some(other.clone())).await;
+    stage.config.archive = Some(Archive::new(own.clone(), stage.committee.clone()));
+    (stage.config.role, stage.config.retention) = (Role::Follower, None);
+    stage.config.begin = Begin::First;
+    fill(archive(&stage), grow(&mut chain, 100)).await;
+    own.poke(Object::Batches(Chunk(1)), None).await;
+    stage.settle(&chain).await;
+    let ledgers = Archive::new(other.clone(), stage.committee.clone());
+    if !looks_empty {
+        fill(&ledgers, &chain).await;
+        other.behave(Behaviour::Down);
+    }
+    damage_at_the_ledger(&stage, chain.batches[32].entries.transactions()[0].bytes());
+    let pruned = Script { chain: chain.batches.clone(), pruned: 64, ..Script::default() };
+    stage.script(0..4, pruned.clone());
+    stage.start();
+    let refused = || pruned.asked.lock().unwrap().iter().filter(|&&it| it == 33).count();
+    let has_decided = async || (refused() > 8 || stage.status().await["height"] != 0).then_some(());
+    eventually("it asks again, or begins", has_decided).await;
+    if looks_empty {
+        fill(&ledgers, &chain).await;
+    }
+    other.behave(Behaviour::Honest);
+    stage.until_height(Height(100)).await;
+    stage.status().await["oldest_height"].take()
+}
+
+#[tokio::test]
+async fn a_wiped_follower_gives_up_no_history_while_the_ledgers_archive_is_down() {
+    assert_eq!(oldest_height_after_an_outage_at_the_ledger(false).await, 1);
+}
+
+#[tokio::test]
+#[should_panic(expected = "it gave up history")]
+async fn known_issue_a_wiped_follower_gives_up_history_while_the_ledgers_archive_looks_empty() {
+    assert_eq!(oldest_height_after_an_outage_at_the_ledger(true).await, 1, "it gave up history");
 }

@@ -15,8 +15,9 @@ use larkspur_api::{
     server,
     v1::{forensics_server::ForensicsServer, member_server::MemberServer},
 };
+use larkspur_archive::{Archive, fixtures::FaultyStore};
 use larkspur_follower::{Alarm, Config, Follower};
-use larkspur_ledger::{Service, StandIn};
+use larkspur_ledger::{Pruning, Service, StandIn};
 use larkspur_proof::{
     Batch, Committee, Evidence, FinalRound, Height, Preconfirmation, Round,
     codec::Codec,
@@ -101,6 +102,7 @@ fn run_ledger(
     dir: &Path,
     listener: &std::net::TcpListener,
     disowned_through: Round,
+    archive: Option<Archive>,
 ) -> oneshot::Sender<()> {
     let (dirs, key) = (larkspur_ledger::Directories::new(dir.into(), None), Fixture::new(4).ledger);
     larkspur_ledger::create_directories(&dirs, &key.public()).unwrap();
@@ -114,15 +116,24 @@ fn run_ledger(
         min_free_disk_bytes: 0,
         tls: None,
     });
+    let mut service = service.unwrap();
+    if let Some(archive) = archive {
+        let pruning = Pruning { copies: std::num::NonZero::<usize>::MIN, retention_seconds: 3_600 };
+        service = service.with_archives([archive].into_iter().collect(), pruning);
+    }
     let api = TcpListener::from_std(listener.try_clone().unwrap()).unwrap();
     let (stop, stopped) = oneshot::channel();
-    tokio::spawn(service.unwrap().serve(api, None, async { _ = stopped.await }));
+    tokio::spawn(service.serve(api, None, async { _ = stopped.await }));
     stop
 }
 
 impl Stage {
     /// The watcher is not started yet, and no member has a batch.
     pub async fn new() -> (Self, Chain) {
+        Self::with_ledger_archive(None).await
+    }
+
+    pub async fn with_ledger_archive(store: Option<Arc<FaultyStore>>) -> (Self, Chain) {
         let (fixture, dir) = (Fixture::new(4), tempfile::tempdir().unwrap());
         let (mut file, mut scripts) = (fixture.committee.file().clone(), Vec::new());
         for member in &mut file.members {
@@ -134,8 +145,9 @@ impl Stage {
         (api, file.ledger.url) = listen().await;
         let committee = Arc::new(Committee::new(file).unwrap());
         let ledger_listener = api.into_std().unwrap();
+        let archive = store.map(|it| Archive::new(it, committee.clone()));
         let stop_ledger =
-            run_ledger(&committee, &dir.path().join("ledger"), &ledger_listener, Round(0));
+            run_ledger(&committee, &dir.path().join("ledger"), &ledger_listener, Round(0), archive);
         let ledger = StandIn::new(&committee.file().ledger.url, committee.clone()).unwrap();
         let listener = listen().await.0.into_std().unwrap();
         let config = Config::watcher(committee.clone(), dir.path().join("watcher"));
@@ -206,7 +218,7 @@ impl Stage {
     pub fn replace_ledger(&mut self) {
         let dir = self.dir.path().join("other-ledger");
         self.stop_ledger =
-            run_ledger(&self.committee, &dir, &self.ledger_listener, Round(u64::MAX));
+            run_ledger(&self.committee, &dir, &self.ledger_listener, Round(u64::MAX), None);
     }
 
     pub fn url(&self) -> String {

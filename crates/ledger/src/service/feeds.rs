@@ -10,6 +10,7 @@ use larkspur_api::{
     fair_share::Party,
     server::{Buffered, Connection},
 };
+use larkspur_archive::Archives;
 use larkspur_logserver::ledger::{Item, Start};
 use larkspur_proof::{CertifiedHeader, FinalRound, Height, Inbox, Round, codec::Codec};
 
@@ -110,16 +111,33 @@ impl Ledger {
             if height >= end {
                 return Ok(None);
             }
-            let payer = connection.clone();
-            let read = move |ledger: &Self| Ok(payer.hold(ledger.batches.batch_bytes(height)?));
-            let batch = match ledger.is_pruned(height) {
-                true => connection
-                    .hold(ledger.archived_batch(&connection, height).await?.to_bytes().into()),
-                false => ledger.blocking(&connection, read).await?,
-            };
+            let batch = ledger.encoded_batch(&connection, height).await;
+            let batch = batch.map_err(Archives::refusal_for_a_node)?;
             Ok(Some((batch, (ledger, connection, height.next()))))
         });
         self.capacity.of(party).log_feeds.open(party, batches)
+    }
+
+    /// From the stores, or from an archive if they have pruned it or cannot read it.
+    async fn encoded_batch(
+        self: &Arc<Self>,
+        connection: &Connection,
+        height: Height,
+    ) -> Result<Bytes, Refusal> {
+        let archived = async {
+            Ok(connection.hold(self.archived_batch(connection, height).await?.to_bytes().into()))
+        };
+        if self.is_pruned(height) {
+            return archived.await;
+        }
+        let payer = connection.clone();
+        let read = move |ledger: &Self| Ok(payer.hold(ledger.batches.batch_bytes(height)?));
+        match self.blocking(connection, read).await {
+            Err(damage) if damage.code == Code::Internal => archived
+                .await
+                .map_err(|it: Refusal| if it.code == Code::Pruned { damage } else { it }),
+            read => read,
+        }
     }
 
     /// The first tip that is `ready`, and may be shown.

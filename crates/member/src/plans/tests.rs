@@ -95,3 +95,31 @@ async fn a_key_command_that_hangs_is_given_up() {
     assert!(leaver.seat_in(&fixture.successor(4..8, |_| ()).committee).is_none());
     assert!(!ended.exists(), "it waits for as long as the command hangs");
 }
+
+#[tokio::test]
+#[should_panic(expected = "it never learns of the true closing proof")]
+async fn known_issue_a_member_with_a_false_closing_proof_never_asks_for_the_true_one() {
+    let (fixture, dir) = (Fixture::new(4), TempDir::new().unwrap());
+    let member = member(&fixture, &dir).await;
+    let [settled, forged] = [4..8, 8..12].map(|members| {
+        let next = fixture.successor(members, |file| {
+            file.members.iter_mut().for_each(|member| member.url = "no URL".into());
+        });
+        larkspur_proof::ClosingProof::of(&fixture.log().close(1_000, &next)).unwrap()
+    });
+    let mut known = member.epochs.known();
+    assert!(Arc::make_mut(&mut known).learn(&settled).unwrap());
+    assert!(member.epochs.learn(&forged).unwrap());
+
+    let ledger = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", ledger.local_addr().unwrap());
+    let router = larkspur_api::server::epochs::router(move || known.clone());
+    let never = std::future::pending();
+    tokio::spawn(larkspur_api::server::serve(ledger, router, Default::default(), never));
+    let patience = Duration::from_millis(200);
+    tokio::spawn(member.epochs.clone().keep_up(url, patience, member.status.subscribe()));
+    let mut known = member.epochs.subscribe();
+    let noticed = known.wait_for(|it| it.rivals().is_some());
+    let noticed = tokio::time::timeout(Duration::from_secs(5), noticed).await;
+    assert!(noticed.is_ok(), "it never learns of the true closing proof");
+}
