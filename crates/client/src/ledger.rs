@@ -201,7 +201,7 @@ impl Client {
         Ok(Batch { certified, ..batch })
     }
 
-    pub(crate) async fn read_round(
+    async fn read_round(
         &self,
         round: Round,
         call: Option<Streaming<v1::RoundsResponse>>,
@@ -210,6 +210,15 @@ impl Client {
             let inbox = self.node()?.inbox(round).await?;
             return Ok((inbox.ok_or(Refusal::from(Code::NotFound))?, None));
         }
+        self.served_round(round, call).await
+    }
+
+    /// A verified round from the ledger's API. On Ethereum it needs no events at the node.
+    pub(crate) async fn served_round(
+        &self,
+        round: Round,
+        call: Option<Streaming<v1::RoundsResponse>>,
+    ) -> Result<(Inbox, Option<Streaming<v1::RoundsResponse>>), Error> {
         let request = v1::RoundsRequest { from_round: round.0 };
         let mut call = match call {
             Some(call) => call,
@@ -220,7 +229,7 @@ impl Client {
         };
         let bytes = call.message().await?.ok_or_else(Error::stream_ended)?.inbox;
         let inbox = off_thread(|| Inbox::from_bytes(bytes)).await?;
-        inbox.round.verify(self.committee())?;
+        self.verify_round(&inbox.round).await?;
         if inbox.round.header.round == round {
             Ok((inbox, Some(call)))
         } else {

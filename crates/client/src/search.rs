@@ -128,7 +128,8 @@ impl Client {
         while search.round.as_ref().is_none_or(|it| it.closed_ms < expiry_ms) {
             let next = search.round.as_ref().map_or(Round(1), |it| it.round.next());
             let round = next.max(last.round());
-            let (inbox, _) = self.read_round(round, None).await?;
+            let read = timeout(LEDGER_TIMEOUT, self.served_round(round, None)).await;
+            let (inbox, _) = read.map_err(|_| Error::timed_out())??;
             for (offset, it) in inbox.entries.live().filter(|(_, it)| self::subject(it) == subject)
             {
                 search.found.entry(*it.id()).or_insert(Position { round, offset });

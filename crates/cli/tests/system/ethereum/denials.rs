@@ -178,3 +178,20 @@ async fn ones_own_follower_that_is_down_does_not_withhold_a_forced_proof() {
     let fate = Client::new(committee.clone(), options).unwrap().fate(&exit).await;
     assert!(matches!(&fate, Ok(Fate::Settled(it)) if it.position() == position), "{fate:?}");
 }
+
+#[tokio::test]
+async fn ones_own_follower_shows_what_is_dead_though_the_node_has_dropped_its_events() {
+    let stage = Stage::start(on_ethereum(1)).await;
+    let unsent = stage.client.draft(b"unsent", Duration::from_secs(1)).sign(&stage.till.key);
+    let (node, committee) = (Node::of(chain(&stage)).await, stage.cluster.committee().clone());
+    node.drop_events_before(u64::MAX);
+    let options = Options {
+        ledger_url: Some(committee.file().ledger.url.clone()),
+        is_own_follower: true,
+        ethereum: Some(Arc::new(Ethereum::new(&node.url, committee.clone()).unwrap())),
+        ..Options::default()
+    };
+    let client = Client::new(committee, options).unwrap();
+    let fate = within("its fate is known", client.wait_fate(&unsent)).await;
+    assert!(matches!(fate, Ok(Fate::Dead(_))), "{fate:?}");
+}
