@@ -700,6 +700,24 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [1720](1720-what-these-fixes-to-archives-left-open.md) What these fixes to archives left open.
 - [1740](1740-a-second-review-of-what-we-called-impossible.md) Eight claims that no fix is possible each leave one to try, and the others hold.
 - [1741](1741-five-groups-of-eased-tests.md) Most eased tests are as strict as they were, two assertions are back, and two tests stay narrower.
+- [1422](1422-bug-a-forged-log-could-fill-a-clients-memory.md) A search of the log proves its batches each time its finds double.
+- [1423](1423-audit-of-bounds.md) The bound on every port, task set, queue and map, and the ten that had none.
+- [1470](1470-bug-an-outage-of-the-ledgers-archive-looked-like-a-loss.md) An outage of the ledger's archive made a wiped follower give up history.
+- [1471](1471-bug-a-torn-backup-became-ready-without-its-absorbed-rounds.md) A torn backup became ready without rounds that its batches had absorbed.
+- [1472](1472-bug-a-search-that-gave-up-said-pruned.md) A search of an archive that gave up said `pruned`.
+- [1473](1473-open-bugs-of-history-get-tests.md) Open bugs of history and of false closing proofs get tests.
+- [1520](1520-bug-an-indexing-node-stopped-a-watcher-whose-post-it-had-dropped.md) An indexing node stopped a watcher whose post it had dropped.
+- [1521](1521-bug-a-reorganisation-left-force-behind-a-gap-of-nonces.md) A reorganisation left `force --wait` behind a gap of nonces.
+- [1522](1522-bug-after-a-reorganisation-deploy-hid-every-refusal.md) After a reorganisation, `deploy` hid every refusal.
+- [1523](1523-bug-a-dead-verdict-needed-old-events.md) On Ethereum, "dead" needed old events at the client's node.
+- [1524](1524-bug-deploy-could-succeed-by-an-abandoned-fork.md) `deploy` could succeed by an abandoned fork.
+- [1525](1525-bug-a-truncated-search-kept-a-round-from-being-read.md) A truncated search kept a round from being read.
+- [1565](1565-bug-rebuilt-indexes-forgot-a-void.md) Rebuilt indexes forgot a void after pruning, so the ledger now saves such ids.
+- [1566](1566-bug-a-copy-with-zeros-replaced-a-last-copy.md) A copied directory with zeros in an old file replaced a last copy, so a move now reads all of it.
+- [1567](1567-bug-an-archive-led-an-old-copy-past-the-leavers.md) An archive led an old copy past the leavers; and what a second reading of the ledger's fixes found.
+- [1663](1663-bug-tests-of-pruning-were-one-batch-short.md) The follower's tests of pruning were one batch short.
+- [1798](1798-leads-left-by-the-later-testers.md) Leads that the testers of the fixes from 1400 on left.
+- [1799](1799-what-the-later-fixes-cost.md) What the fixes from 1400 on cost without faults.
 
 ## The old words
 
