@@ -29,9 +29,10 @@ pub fn grow(chain: &mut Chain, to: u64) -> &mut Chain {
     (chain.log.last.height.0..to).fold(chain, |chain, height| chain.add(height..height + 1))
 }
 
-/// The store prunes a file once the next is full. One write of eight batches can take a file to 39, so
-/// that takes up to 71 large batches. This leaves room for two small ones.
-pub const TWO_FILES: u64 = 73;
+/// The most batches in the first file: a small one, 31 large ones, and then one write of eight.
+pub const FIRST_FILE: u64 = 40;
+/// The store prunes a file at the first write after the next is full, here of a small batch and 32 large.
+pub const TWO_FILES: u64 = FIRST_FILE + 33;
 
 /// Batches of 1 MiB, whose transactions expire at once. The store prunes files of 32 MiB.
 pub fn grow_large(chain: &mut Chain, to: u64) -> &mut Chain {
@@ -49,6 +50,8 @@ pub fn grow_large(chain: &mut Chain, to: u64) -> &mut Chain {
 pub async fn settle_and_absorb(stage: &Stage, chain: &mut Chain) {
     stage.serve(0..4, chain);
     stage.until_settled(chain).await;
+    // So what is added below takes a write of its own.
+    stage.until_height(chain.log.last.height).await;
     let (height, mut rounds) =
         (chain.log.last.height, stage.ledger.rounds(chain.log.last.round().next()));
     while let Some(inbox) = rounds.next().await {

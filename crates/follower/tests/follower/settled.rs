@@ -13,7 +13,9 @@ use larkspur_proof::{
 };
 
 use crate::{
-    archive::{TWO_FILES, archiving, grow_large, settle_and_absorb, until_pruned, until_whole},
+    archive::{
+        FIRST_FILE, TWO_FILES, archiving, grow_large, settle_and_absorb, until_pruned, until_whole,
+    },
     stage::{Chain, Stage, eventually},
 };
 
@@ -145,8 +147,8 @@ async fn a_rebuilt_index_denies_no_id_of_a_pruned_batch() {
     let (client, _) = stage.serve_settled().await;
     (stage.config.begin, stage.config.retention) = (Begin::First, Some(Duration::from_secs(200)));
     stage.start();
-    // The first batch leaves the retention, and its transactions' expiry does not.
-    grow_large(chain.add(0..2), 35);
+    // The first file leaves the retention, and the expiry of its first transactions does not.
+    grow_large(chain.add(0..2), FIRST_FILE);
     chain.batches.push(chain.log.append(250_000, Vec::new()));
     settle_and_absorb(&stage, grow_large(&mut chain, TWO_FILES)).await;
     until_shown(&client, Height(TWO_FILES)).await;
