@@ -12,6 +12,7 @@ mod refusal;
 pub mod server;
 pub mod socket;
 pub mod stripes;
+pub mod tasks;
 pub mod token;
 #[cfg(feature = "server")]
 pub mod uptime;

@@ -42,7 +42,6 @@ use tokio::{
     net::TcpListener,
     runtime,
     sync::{mpsc, oneshot},
-    task::JoinSet,
     time::timeout,
 };
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
@@ -56,10 +55,10 @@ pub use self::{
     tls::{Tls, TlsError},
 };
 use self::{
-    connection::{Endings, Pools},
+    connection::{CONNECTION_BYTES, Endings, Pools},
     session::{Arrival, Session, Shared},
 };
-use crate::{MAX_SUBMIT_BYTES, fair_share::Pool};
+use crate::{MAX_SUBMIT_BYTES, fair_share::Pool, tasks::Tasks};
 
 /// The most connections that a server keeps beyond its limit, in order to refuse them explicitly.
 pub const OVERFLOW_CONNECTIONS: usize = 256;
@@ -123,6 +122,12 @@ impl Default for Options {
 }
 
 impl Options {
+    /// Every connection that can have a lease. One that has lost its lease ends when it is next polled.
+    fn max_sessions(&self) -> usize {
+        let reserved = self.members.as_ref().map_or(0, |it| it.limits.connections);
+        self.limits.connections.saturating_add(reserved + OVERFLOW_CONNECTIONS)
+    }
+
     /// Half of the connection's, so that one stream that is not read leaves room for the others.
     fn stream_window_bytes(&self) -> u32 {
         self.window_bytes / 2
@@ -134,7 +139,7 @@ impl Options {
 pub struct Usage {
     /// Open connections.
     pub connections: usize,
-    /// Memory that is charged to them.
+    /// Memory that is charged to them, beyond the fixed charge for each connection.
     pub buffered_bytes: usize,
 }
 
@@ -161,7 +166,9 @@ impl Server {
     /// How much of [`Options::limits`] is in use.
     pub fn usage(&self) -> Usage {
         let Pools { connections, buffers, .. } = &self.0.public;
-        Usage { connections: connections.used(), buffered_bytes: buffers.used() }
+        let connections = connections.used();
+        let buffered_bytes = buffers.used().saturating_sub(connections * CONNECTION_BYTES);
+        Usage { connections, buffered_bytes }
     }
 
     /// A connection that has no socket, for tests of handlers. `None` if the server is full.
@@ -183,14 +190,16 @@ impl Server {
         }
         let (shared, (sender, mut arrivals)) = (self.0.clone(), mpsc::channel(WAITING_ARRIVALS));
         let listening = Listening::start(listener, |it| accept(it, shared, router, sender));
-        let (mut stop, mut tasks) = (pin!(stop), JoinSet::new());
+        let (mut stop, mut tasks) = (pin!(stop), Tasks::new(self.0.options.max_sessions()));
         let tls = self.0.options.tls.clone();
         let _expiry = tls.map(|tls| AbortOnDropHandle::new(tokio::spawn(tls.watch_expiry())));
         loop {
             tokio::select! {
                 () = &mut stop => break,
                 Some(_) = tasks.join_next() => {}
-                Some(arrival) = arrivals.recv() => drop(tasks.spawn(Session::run(arrival))),
+                Some(arrival) = arrivals.recv(), if tasks.room() > 0 => {
+                    tasks.try_spawn(Session::run(arrival));
+                }
             }
         }
         drop((listening, arrivals));

@@ -476,7 +476,6 @@ async fn the_limit_on_memory_bounds_the_unfinished_frames_of_many_connections() 
 }
 
 #[tokio::test]
-#[should_panic(expected = "one address holds many times the server's limit")]
-async fn known_issue_the_limit_on_memory_leaves_out_connections_with_one_idle_call() {
+async fn the_limit_on_memory_leaves_out_connections_with_one_idle_call() {
     many_connections_stay_near_the_limit(&call(0, END_HEADERS, "/grpc.Unread", b"")).await;
 }

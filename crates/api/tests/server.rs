@@ -472,8 +472,7 @@ async fn a_surplus_connection_is_answered_in_http1_when_256_more_wait() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "it was closed with no answer")]
-async fn known_issue_a_surplus_connection_in_http2_is_closed_unanswered_when_256_more_wait() {
+async fn a_surplus_connection_in_http2_is_closed_unanswered_when_256_more_wait() {
     let preface = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0";
     let answer = answer_when_256_more_wait(preface, &call(0, END_HEADERS | 1, "/", b"")).await;
     assert!(answer.windows(10).any(|it| it == b"overloaded"), "it was closed with no answer");

@@ -112,7 +112,7 @@ pub async fn run(args: Args, output: Output) -> Result {
     };
     let tls_files = args.tls_certificate.zip(args.tls_key);
     let server = server::Options {
-        limits: server::Limits { connections: args.max_connections.get(), ..Default::default() },
+        limits: server::Limits::for_connections(args.max_connections.get()),
         tls: tls_files.map(|(chain, key)| Tls::from_pem_files(&chain, &key)).transpose()?,
         ..server::Options::default()
     };

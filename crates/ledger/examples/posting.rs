@@ -2,6 +2,8 @@
 //!
 //! `cargo run --release -p larkspur-ledger --example posting -- --help`
 
+#![expect(clippy::disallowed_types, reason = "a test chooses how many tasks it starts")]
+
 use std::{
     io,
     net::SocketAddr,

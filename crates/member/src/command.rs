@@ -9,6 +9,8 @@ use std::{
 
 /// How long a running member waits for such a program.
 pub const TIME_LIMIT: Duration = Duration::from_secs(10);
+/// Far more than a key file or a report takes.
+const MAX_OUTPUT_BYTES: u64 = 1 << 20;
 const POLL: Duration = Duration::from_millis(5);
 
 /// As [`Command::output`], but kills the program once `gives_up`. Its stderr is captured only if piped.
@@ -35,6 +37,23 @@ fn read_to_end(
 ) -> io::Result<JoinHandle<io::Result<Vec<u8>>>> {
     thread::Builder::new().name("command".into()).spawn(move || {
         let mut bytes = Vec::new();
-        pipe.map_or(Ok(0), |mut pipe| pipe.read_to_end(&mut bytes)).map(|_| bytes)
+        pipe.map_or(Ok(0), |pipe| pipe.take(MAX_OUTPUT_BYTES + 1).read_to_end(&mut bytes))?;
+        if bytes.len() as u64 > MAX_OUTPUT_BYTES {
+            return Err(io::Error::other("it printed more than 1 MiB"));
+        }
+        Ok(bytes)
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_program_cannot_fill_the_memory_with_its_output() {
+        let mut command = Command::new("head");
+        let output = output_unless(command.args(["-c", "20000000", "/dev/zero"]), &|| false);
+        let error = output.map(|it| it.stdout.len()).unwrap_err();
+        assert_eq!(error.to_string(), "it printed more than 1 MiB");
+    }
 }

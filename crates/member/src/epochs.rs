@@ -14,6 +14,7 @@ use std::{
 
 use larkspur_api::{
     Channel, Code, MAX_CLOSINGS_BYTES, Refusal,
+    tasks::Tasks,
     v1::{ClosingsRequest, epochs_client::EpochsClient},
 };
 pub use larkspur_base::peers::dial;
@@ -24,7 +25,7 @@ use parking_lot::Mutex;
 use rand::seq::IndexedRandom;
 use tokio::{
     sync::watch,
-    task::{JoinSet, spawn_blocking},
+    task::spawn_blocking,
     time::{Instant, sleep, timeout},
 };
 
@@ -36,6 +37,8 @@ const WATCH_PERIOD: Duration = Duration::from_millis(100);
 const PATIENCE_WITH_A_PLAN: Duration = Duration::from_millis(300);
 /// For one page of closing proofs.
 const ANSWER_TIME: Duration = Duration::from_secs(5);
+/// About twice as many as begin in [`ANSWER_TIME`]. A call beyond these is skipped.
+const MAX_CALLS: usize = 64;
 
 /// The pinned committee, and all that the closing proofs on this member's disk lead to.
 pub struct Epochs {
@@ -124,14 +127,14 @@ impl Epochs {
     ) -> Infallible {
         let newest = || self.log.heights().map(|heights| *heights.end());
         // A server that hangs holds up no other, and its calls time out.
-        let mut calls = JoinSet::new();
+        let (mut calls, mut reads) = (Tasks::new(MAX_CALLS), Tasks::new(1));
         loop {
             let known = self.known();
             let member = known.newest().file().members.choose(&mut rand::rng());
             for url in member.map(|it| &it.url).into_iter().chain([&ledger_url]) {
-                calls.spawn(self.clone().ask(url.clone()));
+                calls.try_spawn(self.clone().ask(url.clone()));
             }
-            calls.spawn(self.clone().look_in_log());
+            reads.try_spawn(self.clone().look_in_log());
             let (mut height, mut since) = (newest(), Instant::now());
             // A plan is submitted only to those that have seats, so a joiner cannot tell when.
             let is_closing = || {
@@ -143,7 +146,8 @@ impl Epochs {
                 if height != newest() && self.suspected.load(Relaxed) < known.newest().epoch() {
                     (height, since) = (newest(), Instant::now());
                 }
-                while calls.try_join_next().is_some() {}
+                calls.forget_ended();
+                reads.forget_ended();
             }
         }
     }

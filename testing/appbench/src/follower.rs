@@ -4,6 +4,8 @@
 //! own to the follower, and its lag for a batch is how much later it has received all of it. Slow
 //! readers join halfway, so the two halves show whether they slow the others.
 
+#![expect(clippy::disallowed_types, reason = "a test chooses how many tasks it starts")]
+
 use std::{
     collections::HashMap,
     time::{Duration, Instant},

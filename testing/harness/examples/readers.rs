@@ -3,6 +3,8 @@
 //!
 //! `cargo run --release -p larkspur-harness --example readers -- --help`
 
+#![expect(clippy::disallowed_types, reason = "a test chooses how many tasks it starts")]
+
 use std::{
     future::pending,
     io,

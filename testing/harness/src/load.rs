@@ -5,6 +5,8 @@
 //! trace's clients has its own signer, pacer and SDK instances, so that a client that floods cannot
 //! delay another inside the load generator.
 
+#![expect(clippy::disallowed_types, reason = "a test chooses how many tasks it starts")]
+
 mod accounts;
 mod pacer;
 mod recorder;

@@ -18,9 +18,11 @@ use crate::{
     fair_share::{Lease, Marker, Party, Pool, time::Account},
 };
 
-/// About what the libraries allocate for one call. A connection's first call is not charged for this,
-/// so that the limit on connections alone bounds clients that have one idle call each. Nothing else is
-/// free: a client that could choose the sizes of uncharged buffers would waste the allocator's pages.
+/// The charge for a connection itself, with its first call. Those take about 64 KiB, in allocations of
+/// fixed sizes. A client chooses the sizes of all else, and can make that take four times its charge in
+/// partly empty pages. So this is a quarter, and connections take no more than buffers could.
+pub(super) const CONNECTION_BYTES: usize = 16 << 10;
+/// About what the libraries allocate for one call. The first is part of [`CONNECTION_BYTES`].
 pub(super) const CALL_BYTES: usize = 32 << 10;
 /// A lease changes in steps of this size, so that most charges do not take the pool's lock.
 const LEASE_STEP_BYTES: usize = 4 << 10;
@@ -34,7 +36,7 @@ pub const MAX_PARTY_THREADS: usize = 4;
 pub struct Limits {
     /// Open connections.
     pub connections: usize,
-    /// Memory for calls in progress: requests being received or handled, and unread responses.
+    /// Memory for connections, requests being received or handled, and unread responses.
     pub buffered_bytes: usize,
     /// Threads for [`Connection::work`]. One party can keep at most half of them busy.
     pub threads: usize,
@@ -46,10 +48,20 @@ impl Default for Limits {
     }
 }
 
+impl Limits {
+    /// The defaults, with more memory if that many connections with one idle call each would fill it.
+    pub fn for_connections(connections: usize) -> Self {
+        let needed_bytes = connections.saturating_mul(CONNECTION_BYTES * 4 / 3);
+        let buffered_bytes = Self::default().buffered_bytes.max(needed_bytes);
+        Self { connections, buffered_bytes, ..Self::default() }
+    }
+}
+
 /// The pools that enforce [`Limits`].
 pub(super) struct Pools {
     pub(super) connections: Pool,
     pub(super) buffers: Pool,
+    buffered_bytes: usize,
     threads: Arc<Semaphore>,
     party_threads: usize,
     idle_gives_way: bool,
@@ -80,6 +92,7 @@ impl Pools {
     ) -> Self {
         Self {
             idle_gives_way,
+            buffered_bytes,
             connections: Pool::new(connections),
             buffers: Pool::new(buffered_bytes),
             threads: Arc::new(Semaphore::new(threads)),
@@ -103,6 +116,11 @@ impl Pools {
         })
     }
 
+    /// Whether the memory has no room for one more connection.
+    pub(super) fn is_out_of_memory(&self) -> bool {
+        self.buffers.used() + CONNECTION_BYTES > self.buffered_bytes
+    }
+
     /// Admits a connection for `party`. Losing either lease closes it.
     pub(super) fn admit(
         &self,
@@ -113,7 +131,7 @@ impl Pools {
     ) -> Option<(Lease, Connection)> {
         let slot = self.connections.lease(party, 1, cancel(&endings.closed))?;
         let charges = Arc::new(Charges {
-            lease: self.buffers.lease(party, 0, cancel(&endings.closed))?,
+            lease: self.buffers.lease(party, CONNECTION_BYTES, cancel(&endings.closed))?,
             slot: self.idle_gives_way.then(|| slot.marker()),
             bytes: Mutex::default(),
             share: self.share(party),
@@ -161,7 +179,8 @@ struct ChargedBytes {
 
 impl ChargedBytes {
     fn leased(&self) -> usize {
-        (self.for_calls.saturating_sub(CALL_BYTES) + self.other) & !(LEASE_STEP_BYTES - 1)
+        (CONNECTION_BYTES + self.for_calls.saturating_sub(CALL_BYTES) + self.other)
+            & !(LEASE_STEP_BYTES - 1)
     }
 }
 

@@ -10,7 +10,7 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
-    task::{Context, Poll, ready},
+    task::{Context, Poll, Waker, ready},
 };
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
@@ -19,6 +19,7 @@ use tokio_util::io::poll_read_buf;
 use super::{
     frames::{Delivered, Frames, PREFACE},
     sizes::UNFINISHED_BYTES,
+    surplus,
     tally::{Tallied, Tally, grown_buffers},
 };
 use crate::fair_share::time::{QUANTUM, preempt_after};
@@ -28,8 +29,9 @@ const HTTP1_READ_BYTES: usize = 4 << 10;
 /// The most output that TLS keeps while the socket takes none.
 const TLS_OUTPUT_BYTES: usize = 64 << 10;
 
-/// A socket that is not used beyond its connection's turn.
-pub(super) struct Socket<S> {
+/// A socket that is not used beyond its connection's turn. Dropping it refuses a connection that was
+/// never admitted.
+pub(super) struct Socket<S: AsyncWrite + Unpin> {
     socket: S,
     tally: Arc<Tally>,
     input: Queue,
@@ -41,8 +43,17 @@ pub(super) struct Socket<S> {
     input_charge: Tallied,
     /// `None` without TLS.
     output_charge: Option<Tallied>,
+    output: Output,
     /// Set while the end of input means that the client has left, and so fails the output too.
     pub(super) needs_open_input: Arc<AtomicBool>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Output {
+    Unused,
+    /// It may end in the middle of a frame.
+    Unflushed,
+    Flushed,
 }
 
 /// Bytes that take no memory once they have all been consumed.
@@ -83,7 +94,7 @@ impl Queue {
     }
 }
 
-impl<S: AsyncRead + Unpin> Socket<S> {
+impl<S: AsyncRead + AsyncWrite + Unpin> Socket<S> {
     pub(super) fn new(socket: S, tally: &Arc<Tally>, is_tls: bool) -> Self {
         Self {
             socket,
@@ -94,6 +105,7 @@ impl<S: AsyncRead + Unpin> Socket<S> {
             most_unparsed_bytes: 0,
             input_charge: tally.add(0),
             output_charge: is_tls.then(|| tally.add(0)),
+            output: Output::Unused,
             needs_open_input: Arc::default(),
         }
     }
@@ -172,7 +184,19 @@ impl<S: AsyncRead + Unpin> Socket<S> {
     }
 }
 
-impl<S: AsyncRead + Unpin> AsyncRead for Socket<S> {
+impl<S: AsyncWrite + Unpin> Drop for Socket<S> {
+    fn drop(&mut self) {
+        let is_http2 = self.frames.is_some();
+        let can_answer =
+            self.output == Output::Unused || is_http2 && self.output == Output::Flushed;
+        if can_answer && !self.tally.is_admitted() {
+            let context = &mut Context::from_waker(Waker::noop());
+            _ = Pin::new(&mut self.socket).poll_write(context, surplus::answer(is_http2));
+        }
+    }
+}
+
+impl<S: AsyncRead + AsyncWrite + Unpin> AsyncRead for Socket<S> {
     fn poll_read(
         mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
@@ -201,6 +225,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> AsyncWrite for Socket<S> {
     ) -> Poll<io::Result<usize>> {
         ready!(preempt_after(2 * QUANTUM, context));
         self.output_charge.iter_mut().for_each(|it| it.resize(TLS_OUTPUT_BYTES));
+        self.output = Output::Unflushed;
         Pin::new(&mut self.socket).poll_write_vectored(context, slices)
     }
 
@@ -212,6 +237,9 @@ impl<S: AsyncRead + AsyncWrite + Unpin> AsyncWrite for Socket<S> {
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         ready!(Pin::new(&mut self.socket).poll_flush(context))?;
         self.output_charge.iter_mut().for_each(|it| it.resize(0));
+        if self.output == Output::Unflushed {
+            self.output = Output::Flushed;
+        }
         if self.needs_open_input.load(Relaxed) {
             if self.has_ended(context)? {
                 return Poll::Ready(Err(io::ErrorKind::UnexpectedEof.into()));

@@ -40,6 +40,10 @@ impl Tally {
         *self.charge.lock() = Some(connection.buffer(0));
     }
 
+    pub(super) fn is_admitted(&self) -> bool {
+        self.charge.lock().is_some()
+    }
+
     /// Counts `bytes` until the result is dropped.
     pub(super) fn add(self: &Arc<Self>, bytes: usize) -> Tallied {
         self.bytes.fetch_add(bytes, Relaxed);

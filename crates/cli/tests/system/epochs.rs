@@ -1,5 +1,7 @@
 //! Changes of committee under load, with members that fail around them.
 
+#![expect(clippy::disallowed_types, reason = "a test chooses how many tasks it starts")]
+
 use std::{fs, time::Duration};
 
 use larkspur_client::{Inclusion, Outcome, Route};

@@ -2,6 +2,8 @@
 //!
 //! Linux gives every address in 127/8 to the loopback device, so each can be a client's source.
 
+#![expect(clippy::disallowed_types, reason = "a test chooses how many tasks it starts")]
+
 use std::{convert::Infallible, fs, net::Ipv4Addr, time::Duration};
 
 use axum::{body::Bytes, http::Request};

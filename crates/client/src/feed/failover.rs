@@ -12,12 +12,9 @@ use std::{
 };
 
 use futures::{FutureExt, StreamExt, stream};
-use larkspur_api::{MAX_MESSAGE_BYTES, stripes::Message};
+use larkspur_api::{MAX_MESSAGE_BYTES, stripes::Message, tasks::Tasks};
 use larkspur_proof::Height;
-use tokio::{
-    task::JoinSet,
-    time::{Instant, sleep},
-};
+use tokio::time::{Instant, sleep};
 
 use super::{
     cursor::Cursor,
@@ -32,6 +29,8 @@ const TICK: Duration = Duration::from_millis(25);
 /// How often another server is asked for its newest header, and how often if the source is silent.
 const POLL_EVERY: Duration = Duration::from_millis(500);
 const POLL_IN_SILENCE_EVERY: Duration = Duration::from_millis(125);
+/// More than silent servers can hold open until they time out. A poll beyond these is skipped.
+const MAX_POLLS: usize = 128;
 /// A rival that has failed is replaced after this long.
 const RIVAL_PAUSE: Duration = Duration::from_millis(200);
 /// To win without a whole batch, a rival must send this many times the source's bytes.
@@ -47,7 +46,7 @@ pub struct Failover<T> {
     candidates: BTreeMap<Source, Candidate>,
     /// Those that have sent more without a batch than any batch takes. Their bytes win no trial.
     padders: BTreeSet<Source>,
-    polls: JoinSet<(usize, Height)>,
+    polls: Tasks<(usize, Height)>,
     polled_at: Instant,
 }
 
@@ -70,7 +69,8 @@ struct Trial<T> {
 
 impl<T: Item> Failover<T> {
     pub fn new(client: Client) -> Self {
-        let (lag, trial, candidates, padders, polls) = Default::default();
+        let (lag, trial, candidates, padders) = Default::default();
+        let polls = Tasks::new(MAX_POLLS);
         Self { lag, client, trial, candidates, padders, polls, polled_at: Instant::now() }
     }
 
@@ -192,7 +192,7 @@ impl<T: Item> Failover<T> {
 
     /// Asks a random other server how far it has got, if that is due.
     fn poll_another(&mut self, current: Source) {
-        while let Some(Ok((server, shown))) = self.polls.try_join_next() {
+        while let Some(Ok((_, (server, shown)))) = self.polls.try_join_next() {
             self.candidates.entry(Source::Server(server)).or_default().shown = shown;
         }
         let every = if self.lag.is_silent() { POLL_IN_SILENCE_EVERY } else { POLL_EVERY };
@@ -208,7 +208,7 @@ impl<T: Item> Failover<T> {
             };
             let client = self.client.clone();
             self.polls
-                .spawn(async move { (server, client.poll(server).await.unwrap_or_default()) });
+                .try_spawn(async move { (server, client.poll(server).await.unwrap_or_default()) });
         }
     }
 }

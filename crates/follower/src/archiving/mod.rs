@@ -20,7 +20,7 @@ use std::{
     time::Duration,
 };
 
-use larkspur_api::uptime::Uptime;
+use larkspur_api::{tasks::Tasks, uptime::Uptime};
 use larkspur_archive::{Archive, Chunk, Fault, Head, Object};
 use larkspur_proof::{CertifiedHeader, ClosingProof, FinalRound, Header, Round};
 use parking_lot::Mutex;
@@ -33,7 +33,6 @@ use prometheus_client::{
 };
 use tokio::{
     sync::{RwLock, watch},
-    task::JoinSet,
     time::sleep,
 };
 
@@ -165,10 +164,10 @@ impl Archiving {
 /// Outlasts any failure of the archive. It is a task of its own, so that moving whole chunks does
 /// not delay the chain.
 pub async fn run(shared: Arc<Shared>, archiving: Arc<Archiving>) -> Result<Infallible, Error> {
-    let (mut task, (repairing, checking_volume)) = (JoinSet::new(), Default::default());
-    task.spawn(
-        async move { Archiver { shared, archiving, repairing, checking_volume }.run().await },
-    );
+    let (mut task, (repairing, checking_volume)) = (Tasks::new(1), Default::default());
+    task.try_spawn(async move {
+        Archiver { shared, archiving, repairing, checking_volume }.run().await
+    });
     Ok(task.join_next().await.expect("it has a task")?)
 }
 

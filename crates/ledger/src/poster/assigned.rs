@@ -2,10 +2,10 @@
 
 use std::{collections::HashMap, ops::Range, sync::Arc, time::Duration};
 
-use larkspur_api::Refusal;
+use larkspur_api::{Refusal, tasks::Tasks};
 use larkspur_proof::{Batch, Height};
 use tokio::{
-    task::{self, JoinSet},
+    task,
     time::{Instant, sleep},
 };
 
@@ -21,7 +21,7 @@ impl<S: Source> Poster<S> {
     /// Returns when the ledger no longer assigns. Once a `cycle` it also makes repairs, as a poll does.
     pub(super) async fn post_as_assigned(&mut self, cycle: Duration) -> Result<(), Refusal> {
         let pause = ASK_SPACING * self.ledger.committee().size() as u32;
-        let (mut unfinished, mut repaired) = (Unfinished::default(), Instant::now());
+        let (mut unfinished, mut repaired) = (Unfinished::new(), Instant::now());
         while self.status.is_assigning {
             let offered = unfinished.highest_acceptable().min(self.source.newest());
             let heights;
@@ -44,22 +44,25 @@ impl<S: Source> Poster<S> {
 
 /// The assignments that a member is delivering. Nobody signs the ledger's answers, so their number
 /// is bounded here too.
-#[derive(Default)]
 struct Unfinished {
-    tasks: JoinSet<Result<(), Refusal>>,
+    tasks: Tasks<Result<(), Refusal>>,
     first_heights: HashMap<task::Id, Height>,
 }
 
 impl Unfinished {
+    fn new() -> Self {
+        Self { tasks: Tasks::new(MAX_UNFINISHED), first_heights: HashMap::new() }
+    }
+
     /// No height above this may be taken on now. The last place is kept for heights below all the
     /// others, as those wait at the ledger until somebody has taken over a late member's.
     fn highest_acceptable(&mut self) -> Height {
-        while let Some(Ok((task, posted))) = self.tasks.try_join_next_with_id() {
+        while let Some(Ok((task, posted))) = self.tasks.try_join_next() {
             self.first_heights.remove(&task);
             // The ledger assigns those heights to another member.
             _ = posted.inspect_err(|refusal| tracing::debug!(%refusal, "cannot post"));
         }
-        match (MAX_UNFINISHED - self.tasks.len(), self.first_heights.values().min()) {
+        match (self.tasks.room(), self.first_heights.values().min()) {
             (0, _) => Height(0),
             (1, Some(lowest)) => Height(lowest.0 - 1),
             _ => Height(u64::MAX),
@@ -71,7 +74,7 @@ impl Unfinished {
         first: Height,
         delivery: impl Future<Output = Result<(), Refusal>> + Send + 'static,
     ) {
-        self.first_heights.insert(self.tasks.spawn(delivery).id(), first);
+        self.first_heights.extend(self.tasks.try_spawn(delivery).map(|task| (task, first)));
     }
 }
 

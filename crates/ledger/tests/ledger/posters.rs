@@ -1,6 +1,8 @@
 //! Real posters, with some of the committee crashed or Byzantine. How soon they take over
 //! depends on the schedule, and is tested there, without a clock.
 
+#![expect(clippy::disallowed_types, reason = "a test chooses how many tasks it starts")]
+
 use std::{
     io,
     sync::{

@@ -3,6 +3,8 @@
 //! It reads the settled log once, while the load runs. Each load machine then sends its history over
 //! a TCP connection and closes its side. The answer is a tally, or else the text of an error.
 
+#![expect(clippy::disallowed_types, reason = "a test chooses how many tasks it starts")]
+
 use std::{path::Path, sync::Arc, time::SystemTime};
 
 use larkspur_proof::Committee;

@@ -1,5 +1,7 @@
 //! Hands each of one client's rows to the SDK when it falls due.
 
+#![expect(clippy::disallowed_types, reason = "a test chooses how many tasks it starts")]
+
 use std::{
     mem,
     sync::atomic::Ordering::Relaxed,
