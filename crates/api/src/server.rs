@@ -50,7 +50,7 @@ pub use self::{
     connection::{Buffered, Connection, Limits, MAX_PARTY_THREADS},
     feeds::Feeds,
     listening::{Callers, Listening},
-    standard::{health_and_reflection, with_fallbacks},
+    standard::{awaited_health_and_reflection, health_and_reflection, with_fallbacks},
     task::in_own_task,
     tls::{Tls, TlsError},
 };

@@ -8,7 +8,8 @@ use axum::{
     response::IntoResponse,
 };
 use futures::{
-    StreamExt,
+    FutureExt, StreamExt,
+    future::{self, BoxFuture},
     stream::{self, BoxStream},
 };
 use tonic::{Request, Response, Result, Status, server::NamedService};
@@ -47,6 +48,15 @@ pub fn health_and_reflection(
     service: &'static str,
     is_ready: impl Fn() -> bool + Send + Sync + 'static,
 ) -> Router {
+    awaited_health_and_reflection(service, move || future::ready(is_ready()))
+}
+
+/// The same for a server that must ask others whether it is ready.
+pub fn awaited_health_and_reflection<F: Future<Output = bool> + Send + 'static>(
+    service: &'static str,
+    is_ready: impl Fn() -> F + Send + Sync + 'static,
+) -> Router {
+    let is_ready = move || is_ready().boxed();
     let reflection = || {
         tonic_reflection::server::Builder::configure()
             .register_encoded_file_descriptor_set(DESCRIPTORS)
@@ -72,16 +82,16 @@ fn path_of<S: NamedService>(_: &S) -> String {
 #[derive(Clone)]
 struct Health {
     service: &'static str,
-    is_ready: Arc<dyn Fn() -> bool + Send + Sync>,
+    is_ready: Arc<dyn Fn() -> BoxFuture<'static, bool> + Send + Sync>,
 }
 
 impl Health {
     /// The empty name stands for the whole server.
-    fn status_of(&self, name: &str) -> ServingStatus {
+    async fn status_of(&self, name: &str) -> ServingStatus {
         if !name.is_empty() && name != self.service {
             return ServingStatus::ServiceUnknown;
         }
-        if (self.is_ready)() { ServingStatus::Serving } else { ServingStatus::NotServing }
+        if (self.is_ready)().await { ServingStatus::Serving } else { ServingStatus::NotServing }
     }
 }
 
@@ -93,7 +103,7 @@ impl health_server::Health for Health {
         &self,
         request: Request<HealthCheckRequest>,
     ) -> Result<Response<HealthCheckResponse>> {
-        match self.status_of(&request.get_ref().service) {
+        match self.status_of(&request.get_ref().service).await {
             ServingStatus::ServiceUnknown => Err(Status::not_found("There is no such service.")),
             status => Ok(Response::new(HealthCheckResponse { status: status.into() })),
         }
@@ -106,7 +116,7 @@ impl health_server::Health for Health {
         let start = (self.clone(), request.into_inner().service, None);
         let changes = stream::unfold(start, async |(health, name, sent)| {
             loop {
-                let status = health.status_of(&name);
+                let status = health.status_of(&name).await;
                 if sent != Some(status) {
                     let response = HealthCheckResponse { status: status.into() };
                     return Some((Ok(response), (health, name, Some(status))));

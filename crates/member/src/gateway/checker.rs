@@ -9,6 +9,7 @@ use std::{
 };
 
 use larkspur_api::Code;
+use larkspur_logserver::Host;
 use larkspur_proof::Transaction;
 use larkspur_protocol::{
     Load,
@@ -85,19 +86,20 @@ fn all_signed<'a>(submissions: impl IntoIterator<Item = &'a Submission>) -> bool
 fn hand_over(shared: &Arc<Shared>, replica: &Replica, slices: Vec<&mut Slice>) {
     let place = reserve(shared, replica);
     let refusing = place.as_ref().err().copied();
-    let (expired, mut fresh) = (shared.expired(), Vec::new());
+    let (behind, mut fresh) = (shared.behind(), Vec::new());
     let (committee, log_time_ms) = (shared.committee(), shared.waiters.matched().log_time_ms);
     for slice in slices {
         let Some(connection) = slice.items.first().map(|first| first.ticket.connection().clone())
         else {
             continue;
         };
-        let (old, submissions): (Vec<_>, _) = mem::take(&mut slice.items)
+        let (mut old, submissions): (Vec<_>, _) = mem::take(&mut slice.items)
             .into_iter()
             .partition(|it| it.transaction.id().expiry_ms() < log_time_ms);
-        resubmissions::answer_expired(shared, &connection, old);
         let index_of = |id: &_| shared.log.index_of(id);
-        let admitted = shared.waiters.admit(index_of, &committee, submissions, refusing, expired);
+        let admitted = shared.waiters.admit(index_of, &committee, submissions, refusing, behind);
+        old.extend(admitted.late);
+        resubmissions::answer_expired(shared, &connection, old);
         admitted.fresh.iter().for_each(|transaction| slice.handed_over += Load::of(transaction));
         fresh.extend(admitted.fresh);
         resubmissions::answer_resubmissions(shared, &connection, admitted.certified);

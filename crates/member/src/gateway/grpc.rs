@@ -9,7 +9,7 @@ use futures::{
 };
 use larkspur_api::{
     Code, MAX_SUBMIT_BYTES, Refusal,
-    server::{Connection, health_and_reflection},
+    server::{Connection, awaited_health_and_reflection},
     v1::{
         self,
         member_server::{Member, MemberServer},
@@ -26,7 +26,11 @@ pub(super) fn router(shared: &Arc<Shared>) -> Router {
     let service =
         MemberServer::new(Service(shared.clone())).max_decoding_message_size(MAX_SUBMIT_BYTES);
     let (name, shared) = (MemberServer::<Service>::NAME, shared.clone());
-    health_and_reflection(name, move || shared.snapshot().unready().is_none())
+    let is_ready = move || {
+        let shared = shared.clone();
+        async move { shared.unready().await.is_none() }
+    };
+    awaited_health_and_reflection(name, is_ready)
         .route_service(&format!("/{name}/{{method}}"), service)
 }
 

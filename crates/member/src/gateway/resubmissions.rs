@@ -15,7 +15,7 @@ use super::{
     answers::{self, DiskWait, Submission, Ticket},
     shared::Shared,
     trees,
-    waiters::now_ms,
+    waiters::{now_ms, refuse_late},
 };
 
 /// The most ids that are looked up in one turn at the disk, and the most entries that are proved.
@@ -73,17 +73,22 @@ pub(super) fn answer_expired(
     connection: &Connection,
     mut submissions: Vec<Submission>,
 ) {
-    let wait = submissions.first().and_then(|it| it.ticket.wait_for_disk());
-    let surplus = submissions.extract_if(.., |it| wait.is_none() || !it.ticket.move_to_disk());
+    let may_wait = submissions.first().and_then(|it| it.ticket.wait_for_disk()).is_some();
+    let surplus = submissions.extract_if(.., |it| !may_wait || !it.ticket.move_to_disk());
     answers::refuse(surplus.map(|it| it.ticket), Code::Overloaded);
-    let Some(wait) = wait else { return };
+    if submissions.is_empty() {
+        return;
+    }
     let (shared, connection) = (shared.clone(), connection.clone());
     shared.runtime.clone().spawn(async move {
+        // First, so that absence is never judged from an old log (R7).
+        let expired = shared.confirm_expired().await;
+        let Some(wait) = submissions[0].ticket.wait_for_disk() else {
+            return answers::refuse(submissions.into_iter().map(|it| it.ticket), Code::Overloaded);
+        };
         let mut certified = Vec::new();
         while !submissions.is_empty() {
             let turn = submissions.split_off(submissions.len().saturating_sub(IDS_PER_TURN));
-            // Noted first, so that absence is never judged from a log that was still catching up (R7).
-            let expired = shared.expired();
             let indexes = match look_up(&shared, &connection, &turn, &wait).await {
                 Ok(indexes) => indexes,
                 Err(refusal) => {
@@ -94,9 +99,12 @@ pub(super) fn answer_expired(
             };
             let (waiters, committee) = (&shared.waiters, &shared.committee());
             let index_of = |id: &TxId| indexes[id].clone();
-            let admitted = waiters.admit(index_of, committee, turn, shared.turning_away(), expired);
+            let admitted = waiters.admit(index_of, committee, turn, shared.turning_away(), None);
             assert!(admitted.fresh.is_empty(), "log time never goes back");
             certified.extend(admitted.certified);
+            let late =
+                admitted.late.into_iter().map(|it| (it.transaction.id().expiry_ms(), it.ticket));
+            refuse_late(late.collect(), expired, waiters.matched());
         }
         drop(wait);
         answer_resubmissions(&shared, &connection, certified);

@@ -56,6 +56,8 @@ pub(super) struct Admitted {
     pub(super) fresh: Vec<Transaction>,
     /// To answer from the log: each has the running index of its entry.
     pub(super) certified: Vec<(u64, Ticket)>,
+    /// Expired by log time, with no position in this log.
+    pub(super) late: Vec<Submission>,
 }
 
 impl Waiters {
@@ -80,7 +82,7 @@ impl Waiters {
         committee: &Committee,
         submissions: Vec<Submission>,
         refusing: Option<Code>,
-        expired: Code,
+        behind: Option<Code>,
     ) -> Admitted {
         let mut admitted = Admitted::default();
         let (mut table, indexes) = match self.look_up_and_lock(&submissions, &mut index_of) {
@@ -94,7 +96,6 @@ impl Waiters {
         let lifetime_ms = committee.parameters().max_lifetime_ms;
         let latest_ms = now_ms().max(head.log_time_ms).saturating_add(lifetime_ms.into());
         let mut refused = HashMap::<Code, Vec<Ticket>>::new();
-        let mut late = Vec::new();
         let mut refuse = |code, ticket| refused.entry(code).or_default().push(ticket);
         for (submission, index) in submissions.into_iter().zip(indexes) {
             let Submission { transaction, ticket, refusing: on_arrival } = submission;
@@ -109,10 +110,13 @@ impl Waiters {
                 (None, Some(code)) => refuse(code, ticket),
                 // Sequenced, and only its certificate is missing.
                 (Some(_), None) => table.add(id, ticket, u64::MAX),
-                _ if expiry_ms < head.log_time_ms => late.push((expiry_ms, ticket)),
+                _ if expiry_ms < head.log_time_ms => {
+                    admitted.late.push(Submission { transaction, ticket, refusing: None });
+                }
                 // A member that is behind may have missed a plan that raised the limit.
-                _ if expiry_ms > latest_ms && expired != Code::Expired => refuse(expired, ticket),
-                _ if expiry_ms > latest_ms => refuse(Code::LifetimeTooLong, ticket),
+                _ if expiry_ms > latest_ms => {
+                    refuse(behind.unwrap_or(Code::LifetimeTooLong), ticket);
+                }
                 _ if transaction
                     .after()
                     .is_some_and(|it| table.is_mistyped(&it, &mut index_of)) =>
@@ -131,7 +135,6 @@ impl Waiters {
         }
         drop(table);
         refused.into_iter().for_each(|(code, tickets)| answers::refuse(tickets, code));
-        refuse_late(late, expired, head);
         admitted
     }
 
@@ -202,23 +205,38 @@ impl Waiters {
         answers::confirm_with(&batch.certified.clone().into(), &batch.entries, confirmed);
     }
 
-    /// Refuses those whose expiry is before the log time of the last batch matched.
-    pub(super) fn expire(&self, code: Code) {
+    /// The last batch matched, if a waiter's expiry is before its log time.
+    pub(super) fn head_if_any_has_expired(&self) -> Option<Head> {
         let mut table = self.0.lock();
-        let (late, head) = (table.take_expired(), table.head);
-        drop(table);
+        let head = table.head;
+        if table.earliest_give_up_ms < head.log_time_ms {
+            let earliest = table.by_id.values().map(|waiter| waiter.give_up_ms).min();
+            table.earliest_give_up_ms = earliest.unwrap_or(u64::MAX);
+        }
+        (table.earliest_give_up_ms < head.log_time_ms).then_some(head)
+    }
+
+    /// Refuses those whose expiry is before the log time of `head`.
+    pub(super) fn expire(&self, head: Head, code: Code) {
+        let late = self.0.lock().take_expired(head.log_time_ms);
         refuse_late(late, code, head);
     }
 
     /// Refuses one submission for each of these ids, unless it has been sequenced after all. The
     /// replica got a copy for every submission, and the others may still be in its lane.
+    /// What would be called `expired` waits for [`Self::expire`], as that takes a quorum's answer (R7).
     pub(super) fn dropped(&self, log: &Log, ids: &[TxId], code: Code) {
-        let unknown: Vec<_> = ids.iter().filter(|id| log.index_of(id) == Ok(None)).collect();
+        let now_ms = now_ms();
+        let ids = ids.iter().filter(|id| code != Code::Expired || id.expiry_ms() > now_ms);
+        let unknown: Vec<_> = ids.filter(|id| log.index_of(id) == Ok(None)).collect();
         let mut table = self.0.lock();
-        let take = |id: &TxId| Some((id.expiry_ms(), table.take_dropped(id, code)?));
+        let take = |id: &TxId| table.take_dropped(id, code);
         let tickets: Vec<_> = unknown.into_iter().filter_map(take).collect();
         drop(table);
-        refuse_late(tickets, code, log.head());
+        answers::refuse(
+            tickets,
+            if code == Code::Expired { clock_ahead(log.head()) } else { code.into() },
+        );
     }
 
     pub(super) fn refuse_all(&self, code: Code) {
@@ -278,34 +296,31 @@ impl Table {
     }
 
     /// Each with its expiry.
-    fn take_expired(&mut self) -> Vec<(u64, Ticket)> {
-        let log_time_ms = self.head.log_time_ms;
-        if log_time_ms <= self.earliest_give_up_ms {
-            return Vec::new();
-        }
+    fn take_expired(&mut self, log_time_ms: u64) -> Vec<(u64, Ticket)> {
         let expired = self.by_id.extract_if(|_, waiter| waiter.give_up_ms < log_time_ms);
-        let tickets = expired
+        expired
             .flat_map(|(id, waiter)| waiter.tickets().map(move |it| (id.expiry_ms(), it)))
-            .collect();
-        let earliest = self.by_id.values().map(|waiter| waiter.give_up_ms).min();
-        self.earliest_give_up_ms = earliest.unwrap_or(u64::MAX);
-        tickets
+            .collect()
     }
 }
 
 /// Refuses tickets, each with its expiry. The code `expired` needs this member's clock to agree.
 /// Otherwise only log time bars the transaction.
-fn refuse_late(mut tickets: Vec<(u64, Ticket)>, code: Code, head: Head) {
+pub(super) fn refuse_late(mut tickets: Vec<(u64, Ticket)>, code: Code, head: Head) {
     if code == Code::Expired && !tickets.is_empty() {
         let now_ms = now_ms();
         let unexpired = tickets.extract_if(.., |(expiry_ms, _)| *expiry_ms > now_ms);
-        let message = format!(
-            "Log time is ahead of this member's clock: it takes no expiry before Unix time {} ms.",
-            head.log_time_ms
-        );
-        answers::refuse(unexpired.map(|it| it.1), Refusal::new(Code::ClockAhead, message));
+        answers::refuse(unexpired.map(|it| it.1), clock_ahead(head));
     }
     answers::refuse(tickets.into_iter().map(|it| it.1), code);
+}
+
+fn clock_ahead(head: Head) -> Refusal {
+    let message = format!(
+        "Log time is ahead of this member's clock: it takes no expiry before Unix time {} ms.",
+        head.log_time_ms
+    );
+    Refusal::new(Code::ClockAhead, message)
 }
 
 pub(super) fn now_ms() -> u64 {

@@ -7,6 +7,7 @@ mod early;
 mod epochs;
 mod heartbeats;
 mod http;
+mod paused;
 mod read;
 mod rig;
 mod slow_disk;
