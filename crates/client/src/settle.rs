@@ -103,6 +103,6 @@ impl Client {
             return Err(Error::UNRELATED_PROOF);
         }
         self.catch_up_with_ledger(header).await?;
-        Ok(header.check(&self.network.certificates.nearest(header))?)
+        Ok(header.check_settled(&self.network.certificates.nearest(header))?)
     }
 }

@@ -130,6 +130,20 @@ impl Header {
         if self.epoch != committee.epoch() {
             return Err(Error::WrongEpoch { found: self.epoch, expected: committee.epoch() });
         }
+        self.check_numbers(committee)
+    }
+
+    /// The same for a header that the ledger has settled, which may be of an earlier epoch than
+    /// `committee`: the ledger never changes, and no limit falls.
+    pub fn check_settled(&self, committee: &Committee) -> Result<(), Error> {
+        if self.epoch >= committee.epoch() {
+            return self.check(committee);
+        }
+        committee.check_network(self.network)?;
+        self.check_numbers(committee)
+    }
+
+    fn check_numbers(&self, committee: &Committee) -> Result<(), Error> {
         if self.height == Height(0) {
             return Err(Error::Malformed("no batch has height 0"));
         }
@@ -140,7 +154,8 @@ impl Header {
             return Err(Error::Malformed("forced entries must open their segment"));
         }
         // A committee file does not say how its epoch was opened.
-        let genesis = Self { opened_by: self.opened_by, ..Self::genesis(committee) };
+        let genesis =
+            Self { epoch: self.epoch, opened_by: self.opened_by, ..Self::genesis(committee) };
         if self.count > Self::MAX_SLOTS || !genesis.may_lead_to(self) {
             return Err(Error::Malformed("no log has a header with these numbers"));
         }

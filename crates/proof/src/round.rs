@@ -284,7 +284,7 @@ impl SettlementProof {
 
     fn check_paths(&self, committee: &Committee) -> Result<Position, Error> {
         let (round, header) = (&self.round.header, &self.header);
-        header.check(committee)?;
+        header.check_settled(committee)?;
         if !header.is_in_history(&self.header_path, round.settled_height.0, &round.settled_root) {
             return Err(Error::Mismatch("the header's place among the settled ones"));
         }

@@ -74,7 +74,7 @@ async fn after_three_changes_no_first_member_remains_and_every_payment_has_been_
         newcomer.wait_honoured(proof).await.unwrap();
         assert!(matches!(newcomer.check(proof).await, Ok(Inclusion::Settled(_))));
     }
-    // The newest file cannot check a proof of the first epoch, but that does not make it false.
+    // The newest file is enough for the ledger's proof of the first epoch.
     let (dir, known) = (tempfile::tempdir().unwrap(), newcomer.committees());
     let newest = serde_json::to_vec(known.newest().file()).unwrap();
     fs::write(dir.path().join("committee.json"), newest).unwrap();
@@ -82,7 +82,7 @@ async fn after_three_changes_no_first_member_remains_and_every_payment_has_been_
         .unwrap();
     for command in ["status", "fate", "receipt"] {
         let (code, said) = larkspur(dir.path(), &format!("{command} first.lktx")).await;
-        assert!(code == 1 && format!("{said:?}").contains("first file"), "{command}: {said:?}");
+        assert_eq!(code, 0, "{command}: {said:?}");
     }
     stage.prove_that_it_signs(MemberId(2)).await;
     stage.finish().await;

@@ -33,8 +33,7 @@ async fn known_issue_an_old_copy_of_a_wallet_pays_a_key_again() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "a settled payment stays unknown")]
-async fn known_issue_a_later_committee_file_cannot_finish_an_earlier_payment() {
+async fn a_later_committee_file_cannot_finish_an_earlier_payment() {
     let (stage, dir) = (stage().await, new_directory());
     let settled = stage.transaction(0);
     std::fs::write(dir.path().join("6b.0.lktx"), settled.to_bytes()).unwrap();

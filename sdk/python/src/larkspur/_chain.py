@@ -125,9 +125,10 @@ class Header:
         limit = _MAX_CLOSING_CHECKPOINT_BYTES if self.closes_epoch else _MAX_CHECKPOINT_BYTES
         require(len(checkpoint) <= limit, "malformed", "the checkpoint is too long")
 
-    def check(self, committee: Committee) -> None:
+    def check(self, committee: Committee, *, is_settled: bool = False) -> None:
+        """A settled one may be of an earlier epoch: the ledger stays, and no limit falls."""
         committee.require_network(self.network)
-        if self.epoch != committee.epoch:
+        if self.epoch > committee.epoch or (self.epoch < committee.epoch and not is_settled):
             why = f"the committee file is for epoch {committee.epoch}"
             if self.epoch > committee.epoch:
                 why = f"the closing proofs from epoch {committee.epoch} on are needed"

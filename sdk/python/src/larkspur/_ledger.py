@@ -190,7 +190,7 @@ class SettlementProof:
 
     def verify(self, committee: Committee, round_digest: bytes | None = None) -> None:
         self.round.verify(committee, round_digest)
-        self.header.check(committee)
+        self.header.check(committee, is_settled=True)
         self.header.check_among(
             self.header_path, self.round.settled_height, self.round.settled_root
         )

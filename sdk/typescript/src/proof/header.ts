@@ -187,9 +187,14 @@ const genesisFor = ({ epoch, openedBy }: Header): Ancestor => ({
   digest: ZERO,
 });
 
-export function checkHeader(committee: Committee, header: Header): void {
+/** One that `isSettled` may be of an earlier epoch: the ledger never changes, and no limit falls. */
+export function checkHeader(
+  committee: Committee,
+  header: Header,
+  { isSettled = false } = {},
+): void {
   committee.checkNetwork(header.network);
-  if (header.epoch !== committee.epoch) {
+  if (header.epoch > committee.epoch || (header.epoch < committee.epoch && !isSettled)) {
     const why =
       header.epoch > committee.epoch
         ? `the closing proofs from epoch ${committee.epoch} on are needed`

@@ -194,7 +194,7 @@ export function verifySettlementProof(
   }));
   const committee = Committees.from(trusted).nearest(header.epoch);
   checkFinalRound(committee, round, roundDigest);
-  checkHeader(committee, header);
+  checkHeader(committee, header, { isSettled: true });
   checkInHistory(header, headerPath, round.settledHeight, round.settledRoot);
   return { id: inclusion.id, position: provedPosition(header, inclusion), bytes };
 }
@@ -216,7 +216,7 @@ export function joinSettlement(
       const [leaf, index] = [headerLeaf(header.digest), header.height - 1n];
       if (!proves(headerPath, leaf, index, round.settledHeight, round.settledRoot))
         return undefined;
-      checkHeader(committees.nearest(header.epoch), header);
+      checkHeader(committees.nearest(header.epoch), header, { isSettled: true });
       proved = header.digest;
     }
     const bytes = encodeFile(

@@ -367,6 +367,7 @@ fn settlement_proofs(story: &Epochs) -> Vec<(&'static str, Case)> {
         ("1_to_3", case("of the third epoch", &at(7), GOOD)),
         ("1", case("of the first epoch, in a round of the third", &at(0), GOOD)),
         ("1", case("of the third epoch, with no closing proof", &at(7), "wrong_epoch")),
+        ("3", case("from before the pinned epoch", &at(0), GOOD)),
         ("1_to_3", case("the ledger outranks a closing proof", &overruled, GOOD)),
         ("stopped", case("after rivals", &at(0), GOOD)),
     ]
