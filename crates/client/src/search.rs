@@ -1,6 +1,6 @@
 //! Finds a transaction's fate in the settled log itself, where no server's word will do (U7).
 
-use std::{collections::HashMap, sync::Arc};
+use std::{collections::HashMap, ops::Range, sync::Arc};
 
 use larkspur_api::{
     Code, Refusal,
@@ -10,11 +10,17 @@ use larkspur_proof::{
     AbsenceProof, Batch, CertifiedHeader, FinalRound, Header, Height, Position, PublicKey, Round,
     RoundHeader, Transaction, TxId, codec::Codec,
 };
-use tokio::{sync::Mutex, time::timeout};
+use tokio::{
+    sync::{Mutex, OwnedMutexGuard},
+    time::timeout,
+};
 use tonic::Streaming;
 
 use crate::{
-    Client, Error, Fate, Key, certificates::off_thread, error::answer, ledger::LEDGER_TIMEOUT,
+    Client, Error, Fate, Key,
+    certificates::off_thread,
+    error::answer,
+    ledger::{LEDGER_TIMEOUT, poll},
 };
 
 /// One search serves all of a sender's transactions that expire in the same such interval.
@@ -22,8 +28,27 @@ const INTERVAL_MS: u64 = 60_000;
 /// Beyond it, the oldest search is forgotten.
 const MAX_SEARCHES: usize = 16;
 
-/// A sender, and the number of an interval.
-type Subject = (PublicKey, u64);
+/// The transactions that a search looks for.
+#[derive(Clone, PartialEq)]
+struct Subject {
+    sender: PublicKey,
+    expiries_ms: Range<u64>,
+    /// A fate needs only their positions.
+    keeps_transactions: bool,
+}
+
+impl Subject {
+    fn around(transaction: &Transaction) -> Self {
+        let from_ms = transaction.id().expiry_ms() / INTERVAL_MS * INTERVAL_MS;
+        let expiries_ms = from_ms..from_ms.saturating_add(INTERVAL_MS);
+        Self { sender: transaction.sender(), expiries_ms, keeps_transactions: false }
+    }
+
+    fn covers(&self, transaction: &Transaction) -> bool {
+        transaction.sender() == self.sender
+            && self.expiries_ms.contains(&transaction.id().expiry_ms())
+    }
+}
 
 /// They outlast their calls, so that one which takes longer than a call's deadline still ends.
 #[derive(Default)]
@@ -37,10 +62,18 @@ struct Search {
     /// The last round whose forced transactions were read.
     round: Option<RoundHeader>,
     found: HashMap<TxId, Position>,
+    transactions: Vec<Transaction>,
 }
 
-fn subject(transaction: &Transaction) -> Subject {
-    (transaction.sender(), transaction.id().expiry_ms() / INTERVAL_MS)
+impl Search {
+    fn add(&mut self, subject: &Subject, at: Position, it: &Transaction) -> Result<(), Error> {
+        self.found.entry(*it.id()).or_insert(at);
+        if subject.keeps_transactions {
+            // A copy, as the original would keep its whole batch in memory.
+            self.transactions.push(Transaction::from_bytes(it.to_bytes())?);
+        }
+        Ok(())
+    }
 }
 
 impl Searches {
@@ -62,17 +95,10 @@ impl Client {
         transaction: &Transaction,
         round: FinalRound,
     ) -> Result<Fate, Error> {
-        let (id, header) = (transaction.id(), &round.header);
-        if header.closed_ms.min(header.settled_log_time_ms) < id.expiry_ms() {
+        let (id, subject) = (transaction.id(), Subject::around(transaction));
+        let Some(search) = self.search(subject, id.expiry_ms(), &round.header).await? else {
             return Ok(Fate::Unknown);
-        }
-        let mut search = self.network.searches.of(subject(transaction)).lock_owned().await;
-        if let Err(error) = self.extend(&mut search, transaction, header).await {
-            if error.code().is_none() {
-                *search = Search::default();
-            }
-            return Err(error);
-        }
+        };
         let Some(&position) = search.found.get(id) else {
             let (signature, transaction) = (FinalRound::NO_SIGNATURE, transaction.clone());
             return Ok(Fate::Dead(AbsenceProof { round, signature, transaction }.into()));
@@ -83,19 +109,56 @@ impl Client {
         Ok(proved.map_or(Fate::Unknown, |it| Fate::Settled(it.into())))
     }
 
+    /// All that `sender` had in the log at `until_ms`, and that expires from `from_ms` on. It waits
+    /// until the log has settled that far, and has no deadline.
+    pub(crate) async fn sent_by(
+        &self,
+        sender: PublicKey,
+        from_ms: u64,
+        until_ms: u64,
+    ) -> Result<Vec<Transaction>, Error> {
+        let subject = Subject { sender, expiries_ms: from_ms..u64::MAX, keeps_transactions: true };
+        poll(|| async {
+            let Some(round) = self.ledger_status().await?.final_round else { return Ok(None) };
+            let search = self.search(subject.clone(), until_ms, &round.header).await?;
+            Ok(search.map(|it| it.transactions.clone()))
+        })
+        .await
+    }
+
+    /// A search that has read as far as `until_ms`, or `None` if `round` has not settled that far.
+    async fn search(
+        &self,
+        subject: Subject,
+        until_ms: u64,
+        round: &RoundHeader,
+    ) -> Result<Option<OwnedMutexGuard<Search>>, Error> {
+        if round.closed_ms.min(round.settled_log_time_ms) < until_ms {
+            return Ok(None);
+        }
+        let mut search = self.network.searches.of(subject.clone()).lock_owned().await;
+        if let Err(error) = self.extend(&mut search, &subject, until_ms, round).await {
+            if error.code().is_none() {
+                *search = Search::default();
+            }
+            return Err(error);
+        }
+        Ok(Some(search))
+    }
+
     async fn extend(
         &self,
         search: &mut Search,
-        sought: &Transaction,
+        subject: &Subject,
+        until_ms: u64,
         round: &RoundHeader,
     ) -> Result<(), Error> {
-        let (expiry_ms, subject) = (sought.id().expiry_ms(), subject(sought));
         let mut last = match search.last.clone() {
             Some(last) => last,
-            None => self.last_too_early(subject.1 * INTERVAL_MS, round).await?,
+            None => self.last_too_early(subject.expiries_ms.start, round).await?,
         };
         let mut feed = None;
-        while search.last.is_none() || last.log_time_ms < expiry_ms {
+        while search.last.is_none() || last.log_time_ms < until_ms {
             let feed = match &mut feed {
                 Some(feed) => feed,
                 none => none.insert(self.unverified_feed(last.height.next(), false).await?),
@@ -108,14 +171,13 @@ impl Client {
             {
                 return Err(Error::UNRELATED_PROOF);
             }
-            let own = batch.positions().filter(|(_, it)| self::subject(it) == subject);
-            let own = Vec::from_iter(own.map(|(position, it)| (*it.id(), position)));
+            let own = Vec::from_iter(batch.positions().filter(|(_, it)| subject.covers(it)));
             // The batches may be forged, so they are proved whenever the finds double.
             let before = search.found.len();
             if (before + own.len()).checked_ilog2() > before.checked_ilog2() {
                 self.prove_settled(header).await?;
             }
-            search.found.extend(own);
+            own.into_iter().try_for_each(|(position, it)| search.add(subject, position, it))?;
             last = header.clone();
             (search.last, search.is_proved) = (Some(last.clone()), false);
         }
@@ -125,14 +187,13 @@ impl Client {
             search.is_proved = true;
         }
         // The log may absorb a round long after the expiry of what that forced.
-        while search.round.as_ref().is_none_or(|it| it.closed_ms < expiry_ms) {
+        while search.round.as_ref().is_none_or(|it| it.closed_ms < until_ms) {
             let next = search.round.as_ref().map_or(Round(1), |it| it.round.next());
             let round = next.max(last.round());
             let read = timeout(LEDGER_TIMEOUT, self.served_round(round, None)).await;
             let (inbox, _) = read.map_err(|_| Error::timed_out())??;
-            for (offset, it) in inbox.entries.live().filter(|(_, it)| self::subject(it) == subject)
-            {
-                search.found.entry(*it.id()).or_insert(Position { round, offset });
+            for (offset, it) in inbox.entries.live().filter(|(_, it)| subject.covers(it)) {
+                search.add(subject, Position { round, offset }, it)?;
             }
             search.round = Some(inbox.round.header);
         }

@@ -2,10 +2,13 @@
 
 import asyncio
 import os
+import shutil
 import signal
+import subprocess
 import sys
 from contextlib import aclosing
 from dataclasses import replace
+from pathlib import Path
 
 import pytest
 from conftest import COMMITTEES, needs_stand_in, vector
@@ -310,3 +313,43 @@ async def test_a_refusal_at_the_ledgers_address_does_not_end_the_sending(it):
     client = Faulty(it.client, submit, deadline_s=120)
     client.wait_fate = wait_fate
     await it.ends(Paid, await Wallet(client, KEY, it.dir).pay("k", it.payload))
+
+
+async def outcome(call, *arguments):
+    async with asyncio.timeout(120):
+        while isinstance(payment := await call(*arguments), Unknown):
+            pass
+    return payment
+
+
+BACKUP = "rm -r w && cp -a old w"
+# A snapshot of a volume brings back the very same files.
+SNAPSHOT = "cat old/tally > w/tally; rm w/6b.* w/63.*"
+
+
+@pytest.mark.parametrize(
+    ("was_used", "restore"), [(True, BACKUP), (False, BACKUP), (True, SNAPSHOT)]
+)
+async def test_an_old_copy_finds_in_the_log_what_it_lacks(it, tmp_path, was_used, restore):
+    def shell(script):
+        subprocess.run(["sh", "-c", script], cwd=tmp_path, check=True)
+
+    shell("mkdir w && touch w/larkspur-wallet")
+    wallet = Wallet(it.client, KEY, tmp_path / "w")
+    if was_used:
+        await outcome(wallet.pay, "first", b"1")
+    shell("cp -a w old")
+    paid, other = [(await outcome(wallet.pay, key, b"2")).transaction for key in "kc"]
+    shell(restore)
+    copy = Wallet(it.client, KEY, tmp_path / "w", lifetime_ms=1_000)
+    assert (await outcome(copy.pay, "k", b"2")).transaction == paid
+    assert (await outcome(copy.cancel, "c")).transaction == other
+    assert (await outcome(wallet.pay, "new", b"2")).transaction not in (paid, other)
+
+
+async def test_a_copy_elsewhere_signs_nothing_until_it_has_searched_or_is_vouched_for(it):
+    copy = Wallet(Faulty(it.client, crash, 0.1), KEY, shutil.copytree(it.dir, f"{it.dir}-copy"))
+    for payment in (await copy.pay("k", it.payload), await copy.cancel("k")):
+        assert isinstance(payment, Unknown) and payment.last_refusal.code == "catching_up"
+    Path(f"{it.dir}-copy", payment.last_refusal.message.split("`")[-2]).touch()
+    assert await copy.cancel("k") == Cancelled()

@@ -37,7 +37,7 @@ import {
 } from "./proof/settlement.js";
 import { checkSigned, type Transaction } from "./proof/transaction.js";
 import { type Code, isFinal, Refusal } from "./refusal.js";
-import { Searches } from "./search.js";
+import { Searches, type Source } from "./search.js";
 import { Scope, sleep } from "./time.js";
 import { abortable } from "./transport.js";
 import { Verifier } from "./verifier.js";
@@ -382,16 +382,37 @@ export class Ledger {
     round: FinalRound,
     options: CallOptions,
   ): Promise<Fate> {
-    const answer = await this.#call(undefined, options, (url, signal) => {
-      const roundDigest = async (number: bigint) => this.#node?.digest(number, signal);
-      const verifier = this.#epochs.verifierOf(url);
-      return this.#searches.find(transaction, round, { url, signal, verifier, roundDigest });
-    });
-    if (answer.status !== "answered") throw answer.refusal;
-    if (!answer.value) return deadBy(round, transaction);
-    const inclusion = await this.inclusion(answer.value, options);
+    const position = await this.#search(options, (source) =>
+      this.#searches.find(transaction, round, source),
+    );
+    if (!position) return deadBy(round, transaction);
+    const inclusion = await this.inclusion(position, options);
     const isProved = inclusion?.id === transaction.id && inclusion.stage.startsWith("settled");
     return isProved ? { status: "settled", inclusion } : { status: "unknown" };
+  }
+
+  /**
+   * All that `sender` had in the log at `untilMs`, and that expires from `fromMs` on. It waits until
+   * the log has settled that far.
+   * @internal
+   */
+  async sentBy(sender: string, fromMs: bigint, untilMs: bigint, signal: AbortSignal) {
+    for (const options = { signal, timeoutMs: Infinity }; ; await sleep(POLL_MS, signal)) {
+      const round = await this.finalRound(options);
+      if (!round || round.closedMs < untilMs || round.settledLogTimeMs < untilMs) continue;
+      return this.#search(options, (source) =>
+        this.#searches.sentBy(sender, fromMs, untilMs, round, source),
+      );
+    }
+  }
+
+  async #search<T>(options: CallOptions, read: (source: Source) => Promise<T>): Promise<T> {
+    const answer = await this.#call(undefined, options, (url, signal) => {
+      const roundDigest = async (number: bigint) => this.#node?.digest(number, signal);
+      return read({ url, signal, verifier: this.#epochs.verifierOf(url), roundDigest });
+    });
+    if (answer.status === "answered") return answer.value;
+    throw answer.refusal;
   }
 
   async #servedFate(transaction: Transaction, options: CallOptions): Promise<Fate> {

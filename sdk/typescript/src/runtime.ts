@@ -4,7 +4,7 @@
 import { type Runner, TASKS } from "./tasks.js";
 import type { Committee } from "./proof/committee.js";
 import type { HttpRequest, OpenStream } from "./transport.js";
-import type { WalletStore } from "./wallet-store.js";
+import type { Directory } from "./wallet-store.js";
 
 /** A certificate check blocks the thread here, so a feed spaces its checks by this much. */
 export const DEFAULT_CHECK_EVERY_MS: number = 100;
@@ -31,7 +31,7 @@ async function* bodyOf(response: Response): AsyncGenerator<Uint8Array, void> {
   }
 }
 
-export function openDirectory(_path: string, _isNew = false): WalletStore {
+export function openDirectory(_path: string, _isNew = false): Directory {
   throw new TypeError("a browser has no directories: give the wallet a WalletStore");
 }
 

@@ -11,7 +11,7 @@ import {
   verifyFinalRound,
   verifyInbox,
 } from "./proof/settlement.js";
-import type { Transaction } from "./proof/transaction.js";
+import { readTransaction, type Transaction } from "./proof/transaction.js";
 import { Refusal, refusalIn } from "./refusal.js";
 import { Scope } from "./time.js";
 import type { Verifier } from "./verifier.js";
@@ -30,24 +30,46 @@ export interface Source {
   roundDigest(round: bigint): Promise<Hex | undefined>;
 }
 
-const subjectOf = ({ sender, expiryMs }: Transaction) => `${sender} ${expiryMs / INTERVAL_MS}`;
+/** The transactions that a search looks for: those of a sender that expire in a range. */
+interface Subject {
+  readonly sender: Hex;
+  readonly fromMs: bigint;
+  readonly beforeMs: bigint;
+  /** A fate needs only their positions. */
+  readonly keepsTransactions?: boolean;
+}
 
 /** They outlast their calls, so that one which takes longer than a call's timeout still ends. */
 export class Searches {
   readonly #bySubject = new Map<string, Promise<Search>>();
 
-  /** Reads all that could hold `sought`. `round` is verified, and has settled past its expiry. */
-  find(sought: Transaction, round: FinalRound, source: Source): Promise<Position | undefined> {
-    const turn = this.#bySubject.get(subjectOf(sought)) ?? Promise.resolve(new Search());
-    const found = turn.then((search) => search.find(sought, round, source));
-    const afterFailure = (error: unknown) => (error instanceof ProofError ? new Search() : turn);
-    this.#bySubject.set(
-      subjectOf(sought),
-      found.then(() => turn, afterFailure),
-    );
+  /** Reads all that could hold a transaction. `round` is verified, and has settled past its expiry. */
+  async find(
+    { id, sender, expiryMs }: Transaction,
+    round: FinalRound,
+    source: Source,
+  ): Promise<Position | undefined> {
+    const fromMs = expiryMs - (expiryMs % INTERVAL_MS);
+    const subject = { sender, fromMs, beforeMs: fromMs + INTERVAL_MS };
+    return (await this.#search(subject, expiryMs, round, source)).found.get(id);
+  }
+
+  /** `round` is verified, and has settled past `untilMs`. */
+  async sentBy(sender: Hex, fromMs: bigint, untilMs: bigint, round: FinalRound, source: Source) {
+    const subject = { sender, fromMs, beforeMs: 1n << 64n, keepsTransactions: true };
+    return [...(await this.#search(subject, untilMs, round, source)).transactions];
+  }
+
+  #search(subject: Subject, untilMs: bigint, round: FinalRound, source: Source): Promise<Search> {
+    const name = Object.values(subject).join();
+    const turn = this.#bySubject.get(name) ?? Promise.resolve(new Search(subject));
+    const ended = turn.then((search) => search.read(untilMs, round, source));
+    const afterFailure = (error: unknown) =>
+      error instanceof ProofError ? new Search(subject) : turn;
+    this.#bySubject.set(name, ended.catch(afterFailure));
     const [oldest] = this.#bySubject.keys();
     if (this.#bySubject.size > MAX_SEARCHES) this.#bySubject.delete(oldest!);
-    return found;
+    return ended;
   }
 }
 
@@ -57,46 +79,57 @@ class Search {
   #proved: Header | undefined;
   /** The last round whose forced transactions were read. */
   #round: FinalRound | undefined;
-  readonly #found = new Map<Hex, Position>();
+  readonly found = new Map<Hex, Position>();
+  readonly transactions: Transaction[] = [];
 
-  async find(
-    sought: Transaction,
-    round: FinalRound,
-    source: Source,
-  ): Promise<Position | undefined> {
-    const last = await this.#readBatches(sought, round, source);
+  constructor(readonly subject: Subject) {}
+
+  async read(untilMs: bigint, round: FinalRound, source: Source): Promise<this> {
+    const last = await this.#readBatches(untilMs, round, source);
     if (this.#proved !== last) await prove(last, source);
     this.#proved = last;
-    await this.#readRounds(sought, last.first.round, source);
-    return this.#found.get(sought.id);
+    await this.#readRounds(untilMs, last.first.round, source);
+    return this;
   }
 
-  async #readBatches(sought: Transaction, round: FinalRound, source: Source): Promise<Header> {
-    const [{ expiryMs }, subject] = [sought, subjectOf(sought)];
-    if (this.#last && this.#last.logTimeMs >= expiryMs) return this.#last;
-    let last =
-      this.#last ?? (await lastTooEarly(expiryMs - (expiryMs % INTERVAL_MS), round, source));
+  #covers({ sender, expiryMs }: Transaction): boolean {
+    const { subject } = this;
+    return sender === subject.sender && subject.fromMs <= expiryMs && expiryMs < subject.beforeMs;
+  }
+
+  #add(position: Position, { id, bytes }: Transaction): void {
+    if (this.found.has(id)) return;
+    this.found.set(id, position);
+    // A copy, as the original would keep its whole batch in memory.
+    if (this.subject.keepsTransactions) {
+      this.transactions.push(decode(new Uint8Array(bytes), readTransaction));
+    }
+  }
+
+  async #readBatches(untilMs: bigint, round: FinalRound, source: Source): Promise<Header> {
+    if (this.#last && this.#last.logTimeMs >= untilMs) return this.#last;
+    let last = this.#last ?? (await lastTooEarly(this.subject.fromMs, round, source));
     for await (const bytes of follow((last?.height ?? 0n) + 1n, "batch", source)) {
       const { certified, entries } = await source.verifier.batchData(bytes);
       const { parent, height } = certified.header;
       const follows = last ? parent === last.digest : height === 1n;
       ensure(follows, "mismatch", "the batch does not follow the one before");
       ensure(height <= round.settledHeight, "mismatch", "the batch is beyond the settled log");
-      const own = entries.filter(({ transaction }) => subjectOf(transaction) === subject);
+      const own = entries.filter(({ transaction }) => this.#covers(transaction));
       // The batches may be forged, so they are proved whenever the finds double.
-      const before = this.#found.size;
+      const before = this.found.size;
       if (Math.clz32(before + own.length) < Math.clz32(before))
         await prove(certified.header, source);
-      for (const { position, transaction } of own) this.#found.set(transaction.id, position);
+      for (const { position, transaction } of own) this.#add(position, transaction);
       this.#last = last = certified.header;
-      if (last.logTimeMs >= expiryMs) break;
+      if (last.logTimeMs >= untilMs) break;
     }
     return last!;
   }
 
   /** The log may absorb a round long after the expiry of what that forced. */
-  async #readRounds(sought: Transaction, absorbed: bigint, source: Source): Promise<void> {
-    while (!this.#round || this.#round.closedMs < sought.expiryMs) {
+  async #readRounds(untilMs: bigint, absorbed: bigint, source: Source): Promise<void> {
+    while (!this.#round || this.#round.closedMs < untilMs) {
       const next = (this.#round?.round ?? 0n) + 1n;
       const number = next > absorbed ? next : absorbed;
       const body = await readLargeJson(
@@ -106,8 +139,7 @@ class Search {
       const { round, transactions } = verifyInbox(source.verifier.committees, inbox, digest);
       ensure(round.round === number, "mismatch", "it is another round");
       for (const [offset, forced] of transactions.entries()) {
-        if (subjectOf(forced) !== subjectOf(sought) || this.#found.has(forced.id)) continue;
-        this.#found.set(forced.id, new Position(number, offset));
+        if (this.#covers(forced)) this.#add(new Position(number, offset), forced);
       }
       this.#round = round;
     }

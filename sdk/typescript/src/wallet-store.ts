@@ -14,6 +14,25 @@ export interface WalletStore {
   names(): Promise<string[]>;
 }
 
+/** A store that can tell itself from a copy. Only a directory does. */
+export interface Directory extends WalletStore {
+  readIdentity(): Promise<Identity | undefined>;
+  /** Unless it `isNew`, it may be a backup from before its first use, and gets the id that it had. */
+  giveIdentity(isNew: boolean): Promise<Identity>;
+}
+
+export interface Identity {
+  readonly madeMs: number;
+  /** The `origin` of the directory that was first given this identity. */
+  readonly firstOrigin: string;
+  /** By this a copy knows the key's transactions in the log. */
+  salt(key: string): bigint;
+  /** A name that changes whenever the directory is copied, or is seen to have gone back. */
+  origin(sender: string): Promise<string>;
+  /** Counts a sending, so that every earlier state of the directory is behind this machine's note. */
+  count(sender: string): Promise<void>;
+}
+
 export class WalletError extends Error {
   override readonly name = "WalletError";
 
@@ -23,6 +42,10 @@ export class WalletError extends Error {
   ) {
     super(message);
   }
+}
+
+export function damaged(name: string): WalletError {
+  return new WalletError("damaged", `the wallet's file ${name} is damaged`);
 }
 
 export function noWallet(place: string): WalletError {

@@ -19,7 +19,15 @@ import { isFinal, Refusal } from "./refusal.js";
 import { SavedProofs, UNDECIDED } from "./saved-proofs.js";
 import { defaultLifetimeMs, type Sender } from "./sender.js";
 import { Scope, sleep } from "./time.js";
-import { MARK, noWallet, WalletError, type WalletStore } from "./wallet-store.js";
+import {
+  damaged,
+  type Directory,
+  type Identity,
+  MARK,
+  noWallet,
+  WalletError,
+  type WalletStore,
+} from "./wallet-store.js";
 
 export { WalletError, type WalletStore };
 
@@ -68,6 +76,7 @@ export class Wallet {
   readonly #client: Client;
   readonly #sender: Sender;
   readonly #store: WalletStore;
+  readonly #directory: Directory | undefined;
   readonly #ledger: Ledger;
   readonly #proofs: SavedProofs;
   readonly #lifetimeMs: number;
@@ -77,9 +86,11 @@ export class Wallet {
    * start: in the place of a wallet that is lost or not mounted, a new one pays every key again.
    */
   static async create(store: string | WalletStore): Promise<void> {
-    const files = typeof store === "string" ? openDirectory(store, true) : store;
+    let directory;
+    const files = typeof store === "string" ? (directory = openDirectory(store, true)) : store;
     if (await files.read(MARK)) throw new WalletError("exists", "there is a wallet already");
     await files.create(MARK, MARK_TEXT);
+    await directory?.giveIdentity(true);
   }
 
   constructor(
@@ -93,7 +104,7 @@ export class Wallet {
       throw new RangeError("lifetimeMs must be from 1 to the network's maxLifetimeMs");
     }
     [this.#client, this.#sender, this.#lifetimeMs] = [client, sender, lifetimeMs];
-    this.#store = typeof store === "string" ? openDirectory(store) : store;
+    this.#store = typeof store === "string" ? (this.#directory = openDirectory(store)) : store;
     this.#ledger = ledger ?? ledgerOf(client);
     this.#proofs = new SavedProofs(this.#store, client.committees, this.#ledger.committees);
   }
@@ -160,7 +171,11 @@ export class Wallet {
     try {
       for (let number = 0; ; number++) {
         const [attempt, successor] = [`${stem}.${number}`, `${stem}.${number + 1}.lktx`];
-        const transaction = await this.#claim(attempt, successor, order, call);
+        const transaction = await this.#claim(key, attempt, successor, order, call);
+        if (transaction instanceof Refusal) {
+          signal?.throwIfAborted();
+          return { status: "unknown", refusal: transaction };
+        }
         if (!transaction) return { status: "cancelled" };
         if (await this.#store.read(successor)) continue;
         const undecided = [];
@@ -168,6 +183,7 @@ export class Wallet {
           if (!(verdict instanceof ProofError)) return withJson({ status: "paid", ...verdict });
           if (UNDECIDED.includes(verdict.code)) undecided.push(proof);
         }
+        if (order) await (await this.#directory?.readIdentity())?.count(this.#sender.publicKey);
         const found =
           (await this.#verifyOnline(undecided, transaction, call)) ??
           (await this.#decide(transaction, order, call));
@@ -186,13 +202,14 @@ export class Wallet {
     }
   }
 
-  /** The attempt's transaction, or `undefined` if it is cancelled. The first caller decides. */
+  /** The attempt's transaction, `undefined` if it is cancelled, or why it must wait. The first caller decides. */
   async #claim(
+    key: string,
     attempt: string,
     successor: string,
     order: Order | undefined,
     call: Call,
-  ): Promise<Transaction | undefined> {
+  ): Promise<Transaction | Refusal | undefined> {
     const [name, store] = [`${attempt}.lktx`, this.#store];
     // Read first, so that the attempt was written before them.
     const wasBegun = (await store.read(successor)) ?? (await store.read(`${attempt}.proof`));
@@ -203,7 +220,11 @@ export class Wallet {
     }
     if (!proposed) {
       await this.#requireWallet();
-      proposed = order ? await this.#sign(order, call) : CANCELLED;
+      const identity = this.#directory && (await this.#catchUp(this.#directory, call));
+      if (identity instanceof Refusal) return identity;
+      const salt = identity?.salt(key);
+      if (salt !== undefined) proposed = await store.read(foundName(salt));
+      proposed ??= order ? await this.#sign(order, salt, call) : CANCELLED;
     }
     const saved = this.#decode(name, await store.create(name, proposed));
     if (
@@ -216,6 +237,53 @@ export class Wallet {
     return saved;
   }
 
+  /** The wallet's identity, once the directory is known to lack no payment (rule 10). */
+  async #catchUp(files: Directory, { signal }: Call): Promise<Identity | Refusal> {
+    const sender = this.#sender.publicKey;
+    const identity = (await files.readIdentity()) ?? (await files.giveIdentity(false));
+    const origin = await identity.origin(sender);
+    const copy = `copy.${origin}.${sender}`;
+    if (origin === identity.firstOrigin || (await files.read(`${copy}.whole`))) return identity;
+    const gap =
+      (await files.read(copy)) ??
+      (await files.create(copy, await this.#measureGap(identity.madeMs)));
+    const [, fromMs, untilMs] = /^(\d+) (\d+)\s*$/.exec(new TextDecoder().decode(gap)) ?? [];
+    if (!fromMs || !untilMs) throw damaged(copy);
+    let sent;
+    try {
+      sent = await this.#ledger.sentBy(sender, BigInt(fromMs), BigInt(untilMs), signal);
+    } catch (error) {
+      if (!(error instanceof ProofError || signal.aborted)) unlessRefusal(error);
+      const why = signal.aborted ? "has not ended yet" : `has failed (${error})`;
+      return new Refusal(
+        "catching_up",
+        `This wallet is a copy, and its search of the log for payments that it lacks ${why}. ` +
+          `Call again. Only if it surely lacks none, create the file \`${copy}.whole\` in it.`,
+      );
+    }
+    for (const { salt, bytes } of sent) await files.create(foundName(salt), bytes);
+    await files.create(`${copy}.whole`, new Uint8Array());
+    return identity;
+  }
+
+  /** The time in which the directory may lack payments. */
+  async #measureGap(newestMs: number): Promise<Uint8Array> {
+    // An attempt without a proof may have been dated by a wrong clock.
+    for (const name of await this.#store.names()) {
+      const saved =
+        name.endsWith(".proof") && (await this.#store.read(name.replace(/proof$/, "lktx")));
+      try {
+        if (saved) newestMs = Math.max(newestMs, Number(this.#decode(name, saved)?.expiryMs ?? 0));
+      } catch (error) {
+        if (!(error instanceof WalletError)) throw error;
+      }
+    }
+    await this.#proofs.exchangeClosings();
+    const [limitMs, nowMs] = [this.#client.committee.parameters.maxLifetimeMs, Date.now()];
+    const fromMs = Math.max(Math.min(newestMs, nowMs) - limitMs, 0);
+    return utf8ToBytes(`${fromMs} ${nowMs + Math.min(this.#lifetimeMs, limitMs)}\n`);
+  }
+
   /** Only in a wallet does a missing attempt show that none was made. One of 0.2.0 has no mark yet. */
   async #requireWallet(): Promise<void> {
     if (await this.#store.read(MARK)) return;
@@ -224,7 +292,11 @@ export class Wallet {
     await this.#store.create(MARK, MARK_TEXT);
   }
 
-  async #sign({ payload, isForced }: Order, { signal }: Call): Promise<Uint8Array> {
+  async #sign(
+    { payload, isForced }: Order,
+    salt: bigint | undefined,
+    { signal }: Call,
+  ): Promise<Uint8Array> {
     const fits = ({ parameters }: Committee) => payload.length <= parameters.maxPayloadBytes;
     if (!fits(this.#client.committee)) await this.#proofs.exchangeClosings();
     if (!fits(this.#client.committee)) {
@@ -232,7 +304,7 @@ export class Wallet {
       const refreshing = this.#client.refreshCommittees(fits).catch(unlessRefusal);
       await Promise.race([refreshing, sleep(MAX_TIMER_MS, signal)]);
     }
-    const options = { expiryMs: BigInt(Date.now() + this.#lifetimeMs), ledgerOnly: isForced };
+    const options = { expiryMs: BigInt(Date.now() + this.#lifetimeMs), ledgerOnly: isForced, salt };
     return this.#sender.sign(this.#client.committee, payload, options).bytes;
   }
 
@@ -370,6 +442,10 @@ export class Wallet {
     if (fate.status === "dead") return fate.status;
     return paidBy(transaction, fate.inclusion);
   }
+}
+
+function foundName(salt: bigint): string {
+  return `found.${salt.toString(16).padStart(16, "0")}`;
 }
 
 function unlessRefusal(error: unknown): void {

@@ -1,7 +1,7 @@
 // The wallet against a real committee, whose log says how often each payment was made.
 
 import assert from "node:assert/strict";
-import { spawn } from "node:child_process";
+import { execSync, spawn } from "node:child_process";
 import { randomUUID } from "node:crypto";
 import { once } from "node:events";
 import fs from "node:fs";
@@ -431,4 +431,45 @@ test("a wallet is made only when asked for, and only once", async () => {
   assert.throws(() => new Wallet(client, sender, dir), { code: "missing" });
   fs.mkdirSync(dir);
   await assert.rejects(wallet.pay("k", "x"), { code: "missing" });
+});
+
+async function paidId(call) {
+  for (;;) {
+    const payment = await call();
+    if (payment.status !== "unknown") return expect("paid", payment).transaction.id;
+  }
+}
+
+describe("an old copy finds in the log what it lacks", { concurrency: 3 }, () => {
+  const backup = "rm -r w && cp -a old w";
+  for (const [name, wasUsed, restore] of [
+    ["a backup", true, backup],
+    ["a backup from before the first payment", false, backup],
+    ["a snapshot, with the very same files", true, "cat old/tally > w/tally; rm w/6b.* w/63.*"],
+  ]) {
+    test(name, async () => {
+      const cwd = fs.mkdtempSync(join(network.scratch, "copies-"));
+      execSync("mkdir w && touch w/larkspur-wallet", { cwd });
+      const wallet = new Wallet(client, sender, join(cwd, "w"), { ledger });
+      if (wasUsed) await paidId(() => wallet.pay("first", "1"));
+      execSync("cp -a w old", { cwd });
+      const paid = await paidId(() => wallet.pay("k", "2"));
+      const other = await paidId(() => wallet.pay("c", "2"));
+      execSync(restore, { cwd });
+      const copy = new Wallet(client, sender, join(cwd, "w"), { ledger, lifetimeMs: 1_000 });
+      assert.equal(await paidId(() => copy.pay("k", "2")), paid);
+      assert.equal(await paidId(() => copy.cancel("c")), other);
+      assert.notEqual(await paidId(() => wallet.pay("new", "2")), paid);
+    });
+  }
+});
+
+test("a copy elsewhere signs nothing until it has searched, or is vouched for", async () => {
+  const dir = await newDirectory();
+  fs.cpSync(dir, `${dir}-copy`, { recursive: true });
+  const copy = new Wallet(clientWith(crash), sender, `${dir}-copy`, { ledger });
+  expect("unknown", await copy.pay("k", "x", { timeoutMs: 100 }));
+  const { refusal } = expect("unknown", await copy.cancel("k", { timeoutMs: 100 }));
+  fs.writeFileSync(join(`${dir}-copy`, refusal.message.split("`").at(-2)), "");
+  expect("cancelled", await copy.cancel("k"));
 });

@@ -1,6 +1,6 @@
 //! The Rust SDK's wallet. The log says how often each payment was made.
 
-use std::{env, fs, pin::pin, time::Duration};
+use std::{env, fs, pin::pin, process::Command, time::Duration};
 
 use futures::future::join_all;
 use larkspur_client::{
@@ -263,4 +263,53 @@ async fn a_payment_whose_proof_is_damaged_is_listed_and_kept_again() {
     fs::write(customer.dir.path().join("6b.0.proof"), damaged).unwrap();
     assert_eq!(wallet.unfinished().await.unwrap().len(), 1);
     customer.assert_paid_once(wallet.pay("k", b"pay 5").await).await;
+}
+
+fn shell(dir: &TempDir, script: &str) {
+    assert!(Command::new("sh").args(["-c", script]).current_dir(dir).status().unwrap().success());
+}
+
+#[tokio::test]
+async fn an_old_copy_finds_in_the_log_what_it_lacks() {
+    // A snapshot of a volume brings back the very same files.
+    let snapshot = "cat old/tally > wallet/tally && rm wallet/6b.* wallet/63.*";
+    let backup = "rm -r wallet && cp -a old wallet";
+    let stage = &chosen_network().await;
+    let stories = [(true, snapshot), (true, backup), (false, backup)];
+    join_all(stories.map(|(was_used, restore)| async move {
+        let dir = TempDir::new().unwrap();
+        shell(&dir, "mkdir wallet && touch wallet/larkspur-wallet");
+        let open = || Wallet::open(stage.client.clone(), key(), dir.path().join("wallet")).unwrap();
+        let id = |payment| match payment {
+            Payment::Paid(paid) => *paid.transaction.id(),
+            other => panic!("{other:?}"),
+        };
+        if was_used {
+            id(outcome(async || open().pay("first", b"1").await).await);
+        }
+        shell(&dir, "cp -a wallet old");
+        let paid = id(outcome(async || open().pay("k", b"2").await).await);
+        let other = id(outcome(async || open().pay("c", b"3").await).await);
+        shell(&dir, restore);
+
+        let mut copy = open();
+        copy.lifetime = Duration::from_secs(2);
+        assert_eq!(id(outcome(async || copy.pay("k", b"2").await).await), paid, "paid twice");
+        assert_eq!(id(outcome(async || copy.cancel("c").await).await), other);
+        assert_ne!(id(outcome(async || open().pay("new", b"2").await).await), paid);
+    }))
+    .await;
+}
+
+/// Calls until the outcome is known.
+async fn outcome(call: impl AsyncFn() -> Result<Payment, WalletError>) -> Payment {
+    let calling = async {
+        loop {
+            match call().await.unwrap() {
+                Payment::Unknown { .. } => {}
+                known => return known,
+            }
+        }
+    };
+    within("the payment has an outcome", calling).await
 }

@@ -56,22 +56,25 @@ impl Directory {
 
     /// Stores `bytes` unless the name is taken. Returns what it then holds, once that is durable.
     pub async fn create(&self, name: &str, bytes: &[u8]) -> io::Result<Vec<u8>> {
-        let (dir, path, bytes) = (self.0.clone(), self.path_of(name), bytes.to_vec());
-        off_thread(move || {
-            if !path.try_exists()? {
-                let mut file = NamedTempFile::with_suffix_in(".tmp", &dir)?;
-                file.write_all(&bytes)?;
-                file.as_file().sync_all()?;
-                // The name appears with the whole file, and never replaces another.
-                let named = file.persist_noclobber(&path).map_err(io::Error::from);
-                unless(&[ErrorKind::AlreadyExists], named)?;
-            }
-            // Whoever made the file may not have got this far.
-            sync(&dir)?;
-            fs::read(path)
-        })
-        .await
+        let (dir, name, bytes) = (self.0.clone(), name.to_owned(), bytes.to_vec());
+        off_thread(move || create(&dir, &name, &bytes)).await
     }
+}
+
+/// [`Directory::create`], on this thread.
+pub fn create(dir: &Path, name: &str, bytes: &[u8]) -> io::Result<Vec<u8>> {
+    let path = dir.join(name);
+    if !path.try_exists()? {
+        let mut file = NamedTempFile::with_suffix_in(".tmp", dir)?;
+        file.write_all(bytes)?;
+        file.as_file().sync_all()?;
+        // The name appears with the whole file, and never replaces another.
+        let named = file.persist_noclobber(&path).map_err(io::Error::from);
+        unless(&[ErrorKind::AlreadyExists], named)?;
+    }
+    // Whoever made the file may not have got this far.
+    sync(dir)?;
+    fs::read(path)
 }
 
 pub fn no_wallet(path: &Path) -> io::Error {
@@ -87,7 +90,7 @@ fn sync(directory: &Path) -> io::Result<()> {
     File::open(directory)?.sync_all()
 }
 
-fn unless<T>(expected: &[ErrorKind], result: io::Result<T>) -> io::Result<Option<T>> {
+pub fn unless<T>(expected: &[ErrorKind], result: io::Result<T>) -> io::Result<Option<T>> {
     match result {
         Err(error) if expected.contains(&error.kind()) => Ok(None),
         result => result.map(Some),

@@ -1,11 +1,14 @@
 //! Paying exactly once. `docs/spec/wallet.md` has the files and the argument.
 
 mod directory;
+mod identity;
 mod proofs;
+mod restored;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     io,
+    ops::ControlFlow::{self, Break, Continue},
     path::{Path, PathBuf},
     pin::pin,
     sync::atomic::AtomicU64,
@@ -22,7 +25,11 @@ use tokio::{
     time::{Instant, sleep, timeout_at},
 };
 
-use self::directory::{Directory, MARK, no_wallet};
+use self::{
+    directory::{Directory, MARK, no_wallet},
+    identity::Identity,
+    restored::found_name,
+};
 use crate::{
     Client, Error, ExpectedPayment, Fate, Inclusion, Outcome, Paid, Placement, network::now_ms,
 };
@@ -105,7 +112,8 @@ impl Wallet {
     /// Makes the directory of a new wallet, and fails if that has been done. Do not call it at each
     /// start: in the place of a wallet that is lost or not mounted, a new one pays every key again.
     pub fn create(directory: impl AsRef<Path>) -> io::Result<()> {
-        Directory::make(directory.as_ref())
+        Directory::make(directory.as_ref())?;
+        Identity::give(directory.as_ref(), true).map(drop)
     }
 
     /// Opens the directory in which it remembers payments, which [`Self::create`] has made.
@@ -181,14 +189,18 @@ impl Wallet {
             // Read first, so that the attempt was written before them.
             let is_dead = self.files.read(&next).await?.is_some();
             let was_begun = is_dead || !self.proofs(&attempt).await?.is_empty();
-            let Some(transaction) = self.claim(&attempt, order, was_begun, deadline).await? else {
-                return Ok(Payment::Cancelled);
+            let transaction = match self.claim(key, &attempt, order, was_begun, deadline).await? {
+                Continue(transaction) => transaction,
+                Break(outcome) => return Ok(outcome),
             };
             if self.files.read(&next).await?.is_some() {
                 continue;
             }
             if let Some(paid) = self.saved_proof(&attempt, &transaction, deadline).await? {
                 return Ok(Payment::Paid(paid));
+            }
+            if order.is_some() {
+                self.count_sending().await?;
             }
             let deciding = self.decide(&transaction, order, deadline, &mut last_refusal);
             match timeout_at(deadline, deciding).await {
@@ -204,14 +216,15 @@ impl Wallet {
         Ok(Payment::Unknown { last_refusal })
     }
 
-    /// The attempt's transaction, or `None` if it is cancelled. The first caller decides.
+    /// The attempt's transaction, or else the call's outcome. The first caller decides.
     async fn claim(
         &self,
+        key: &str,
         attempt: &str,
         order: Option<Order<'_>>,
         was_begun: bool,
         deadline: Instant,
-    ) -> Result<Option<Transaction>, WalletError> {
+    ) -> Result<ControlFlow<Payment, Transaction>, WalletError> {
         let name = transaction_name(attempt);
         let proposed = match (self.files.read(&name).await?, order) {
             (Some(saved), _) if !(was_begun && saved == CANCELLED) => saved,
@@ -221,10 +234,17 @@ impl Wallet {
                 );
                 return Err(WalletError::Damaged(self.files.path_of(&name), flaw));
             }
-            (_, None) => self.require_wallet().await.map(|()| CANCELLED.to_vec())?,
-            (_, Some(order)) => {
+            _ => {
                 self.require_wallet().await?;
-                self.sign(order, deadline).await?.to_bytes()
+                let salt = match self.catch_up(deadline).await? {
+                    Ok(identity) => identity.salt(key),
+                    Err(why) => return Ok(Break(Payment::Unknown { last_refusal: Some(why) })),
+                };
+                match (self.files.read(&found_name(salt)).await?, order) {
+                    (Some(found), _) => found,
+                    (None, Some(order)) => self.sign(order, salt, deadline).await?.to_bytes(),
+                    (None, None) => CANCELLED.to_vec(),
+                }
             }
         };
         let saved = self.decode(attempt, self.files.create(&name, &proposed).await?)?;
@@ -232,7 +252,7 @@ impl Wallet {
             let expected = ExpectedPayment { sender: Some(self.sender.public()), payload };
             expected.check(saved).map_err(|_| WalletError::KeyReused)?;
         }
-        Ok(saved)
+        Ok(saved.map_or(Break(Payment::Cancelled), Continue))
     }
 
     /// Only in a wallet does a missing attempt show that none was made. One of 0.2.0 has no mark yet.
@@ -249,6 +269,7 @@ impl Wallet {
     async fn sign(
         &self,
         Order { payload, via }: Order<'_>,
+        salt: u64,
         deadline: Instant,
     ) -> Result<Transaction, WalletError> {
         self.exchange_closings().await?;
@@ -258,16 +279,19 @@ impl Wallet {
             // The limit may have been raised. If nobody answers, nothing is signed beyond the known one.
             _ = timeout_at(deadline, self.client.network.ask_everyone(fits)).await;
         }
+        let draft = self.client.draft(payload, self.lifetime_by(via));
+        let signed = TransactionDraft { via, salt, ..draft }.sign(&self.sender);
+        Ok(signed.check_fits(&newest()).map(|()| signed)?)
+    }
+
+    fn lifetime_by(&self, via: Via) -> Duration {
         let needs_a_block = via == Via::Ledger && self.client.is_on_ethereum();
-        let lifetime = if needs_a_block && self.lifetime == self.default_lifetime {
+        if needs_a_block && self.lifetime == self.default_lifetime {
             // The contract may not know a later limit than the pinned one yet.
             Duration::from_millis(self.client.committee().parameters().max_lifetime_ms.into())
         } else {
             self.lifetime
-        };
-        let draft = TransactionDraft { via, ..self.client.draft(payload, lifetime) };
-        let signed = draft.sign(&self.sender);
-        Ok(signed.check_fits(&newest()).map(|()| signed)?)
+        }
     }
 
     fn decode(&self, attempt: &str, saved: Vec<u8>) -> Result<Option<Transaction>, WalletError> {

@@ -565,7 +565,7 @@ class Client:
                 raise
             if header.epoch > self.committees.newest.epoch:
                 await self._catch_up.learn_from(self._ledger)
-            header.check(self.committees.nearest(header.epoch))
+            header.check(self.committees.nearest(header.epoch), is_settled=True)
 
     async def _honoured(self, held: Preconfirmation) -> SettlementProof | None:
         # Asked first, so that the look-up sees at least what this round settled.
@@ -712,6 +712,20 @@ class Client:
             return None if isinstance(fate, NotYetKnown) else fate
 
         return await _poll(known)
+
+    async def _sent_by(self, sender: bytes, from_ms: int, until_ms: int) -> list[Transaction]:
+        """All that `sender` had in the log at `until_ms`, and that expires from `from_ms` on.
+
+        It waits, without limit, until the log has settled that far.
+        """
+
+        async def sent() -> list[Transaction] | None:
+            final = await self.final_round()
+            if not final or min(final.closed_ms, final.settled_log_time_ms) < until_ms:
+                return None
+            return await self._search.sent_by(sender, from_ms, until_ms, final)
+
+        return await _poll(sent)
 
 
 def _fate_if_absent(transaction: Transaction, final: FinalRound) -> Fate:

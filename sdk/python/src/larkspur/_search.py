@@ -24,8 +24,22 @@ _MAX_SEARCHES = 16
 _TIMEOUT_S = 30.0
 
 
+@dataclass(frozen=True)
+class _Subject:
+    """The transactions that a search looks for."""
+
+    sender: bytes
+    expiries_ms: range
+    keeps_transactions: bool = False
+    """A fate needs only their positions."""
+
+    def covers(self, transaction: Transaction) -> bool:
+        return transaction.sender == self.sender and transaction.expiry_ms in self.expiries_ms
+
+
 @dataclass
 class _Search:
+    subject: _Subject
     turn: asyncio.Lock = field(default_factory=asyncio.Lock)
     last: Header | None = None
     """The last batch that was read. Each names the one before, so its proof covers them all."""
@@ -33,6 +47,12 @@ class _Search:
     round: FinalRound | None = None
     """The last round whose forced transactions were read."""
     found: dict[bytes, Position] = field(default_factory=dict)
+    transactions: list[Transaction] = field(default_factory=list)
+
+    def add(self, position: Position, transaction: Transaction) -> None:
+        self.found.setdefault(transaction.id, position)
+        if self.subject.keeps_transactions:
+            self.transactions.append(transaction)
 
 
 @dataclass
@@ -46,31 +66,42 @@ class LogSearch:
     verified_round: Callable[[bytes], Awaitable[FinalRound]]
 
     def __post_init__(self) -> None:
-        self._search_for = lru_cache(_MAX_SEARCHES)(lambda _: _Search())
+        self._search_for = lru_cache(_MAX_SEARCHES)(_Search)
 
     async def find(self, sought: Transaction, final: FinalRound) -> Position | None:
         """Reads all that could hold it. `final` is verified, and has settled past its expiry."""
-        search = self._search_for(_subject(sought))
+        from_ms = sought.expiry_ms // _INTERVAL_MS * _INTERVAL_MS
+        subject = _Subject(sought.sender, range(from_ms, from_ms + _INTERVAL_MS))
+        return (await self._search(subject, sought.expiry_ms, final)).found.get(sought.id)
+
+    async def sent_by(
+        self, sender: bytes, from_ms: int, until_ms: int, final: FinalRound
+    ) -> list[Transaction]:
+        """`final` is verified, and has settled past `until_ms`."""
+        subject = _Subject(sender, range(from_ms, 1 << 64), keeps_transactions=True)
+        return list((await self._search(subject, until_ms, final)).transactions)
+
+    async def _search(self, subject: _Subject, until_ms: int, final: FinalRound) -> _Search:
+        search = self._search_for(subject)
         async with search.turn:
             with as_refusal():
                 try:
-                    last = await self._read_batches(search, sought, final)
+                    last = await self._read_batches(search, until_ms, final)
                     if not search.is_proved:
                         await self._prove(last)
                         search.is_proved = True
                 except Invalid:
                     search.last, search.round, search.found = None, None, {}
+                    search.transactions = []
                     raise
-                await self._read_rounds(search, sought, last.first.round)
-            return search.found.get(sought.id)
+                await self._read_rounds(search, until_ms, last.first.round)
+            return search
 
-    async def _read_batches(
-        self, search: _Search, sought: Transaction, final: FinalRound
-    ) -> Header:
-        if search.last and search.last.log_time_ms >= sought.expiry_ms:
+    async def _read_batches(self, search: _Search, until_ms: int, final: FinalRound) -> Header:
+        if search.last and search.last.log_time_ms >= until_ms:
             return search.last
-        subject = _subject(sought)
-        last = search.last or await self._last_too_early(subject[1] * _INTERVAL_MS, final)
+        subject = search.subject
+        last = search.last or await self._last_too_early(subject.expiries_ms.start, final)
         async with aclosing(self._follow(last.height + 1 if last else 1, "batch")) as feed:
             while True:
                 batch = decode(await anext(feed), Batch.read)
@@ -78,14 +109,15 @@ class LogSearch:
                 require(follows, "mismatch", "the batch does not follow the one before")
                 is_within = batch.header.height <= final.settled_height
                 require(is_within, "mismatch", "the batch is beyond the settled log")
-                own = {it.id: at for at, it in batch.entries if _subject(it) == subject}
+                own = [(at, it) for at, it in batch.entries if subject.covers(it)]
                 # The batches may be forged, so they are proved whenever the finds double.
                 if (len(search.found) + len(own)).bit_length() > len(search.found).bit_length():
                     await self._prove(batch.header)
-                search.found |= own
+                for position, transaction in own:
+                    search.add(position, transaction)
                 search.last = last = batch.header
                 search.is_proved = False
-                if last.log_time_ms >= sought.expiry_ms:
+                if last.log_time_ms >= until_ms:
                     return last
 
     async def _prove(self, header: Header) -> None:
@@ -94,9 +126,9 @@ class LogSearch:
         final, [path] = answer
         header.check_among(path, final.settled_height, final.settled_root)
 
-    async def _read_rounds(self, search: _Search, sought: Transaction, absorbed: int) -> None:
+    async def _read_rounds(self, search: _Search, until_ms: int, absorbed: int) -> None:
         """The log may absorb a round long after the expiry of what that forced."""
-        while not search.round or search.round.closed_ms < sought.expiry_ms:
+        while not search.round or search.round.closed_ms < until_ms:
             number = max(search.round.round + 1 if search.round else 1, absorbed)
             request = ledger_pb2.RoundsRequest(from_round=number)
             rounds = self._stream("Rounds", request, ledger_pb2.RoundsResponse, "inbox")
@@ -105,8 +137,8 @@ class LogSearch:
             final = await self.verified_round(inbox.round.encoded)
             require(final.round == number, "mismatch", "it is another round")
             for offset, forced in enumerate(inbox.transactions):
-                if _subject(forced) == _subject(sought):
-                    search.found.setdefault(forced.id, Position(number, offset))
+                if search.subject.covers(forced):
+                    search.add(Position(number, offset), forced)
             search.round = final
 
     async def _last_too_early(self, expiry_ms: int, final: FinalRound) -> Header | None:
@@ -151,7 +183,3 @@ class LogSearch:
             raise Refusal("unreachable", "the feed ended")
         finally:
             call.cancel()
-
-
-def _subject(transaction: Transaction) -> tuple[bytes, int]:
-    return transaction.sender, transaction.expiry_ms // _INTERVAL_MS

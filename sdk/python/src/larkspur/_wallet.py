@@ -7,11 +7,13 @@ import time
 from contextlib import suppress
 from dataclasses import dataclass
 from itertools import count
+from typing import cast
 
 from ._client import Client
 from ._committee import Committee
 from ._directory import MARK, Directory
 from ._errors import DamagedWallet, Invalid, KeyReused, Refusal, Retry
+from ._identity import Identity
 from ._ledger import Dead
 from ._saved_proofs import UNDECIDED, SavedProofs
 from ._submit import Confirmed, Refused, Unknown
@@ -33,7 +35,10 @@ class Cancelled:
 
 
 Payment = Paid | Cancelled | Unknown
-"""After `Unknown`, call `pay` or `cancel` again with the same key."""
+"""After `Unknown`, call `pay` or `cancel` again with the same key.
+
+Its `transaction` is None while a copy of a wallet searches the log, as nothing has been signed.
+"""
 
 
 @dataclass
@@ -59,6 +64,7 @@ class Wallet:
         one pays every key again.
         """
         Directory.make(directory)
+        Identity.give(Directory(directory), is_new=True)
 
     def __init__(
         self,
@@ -124,9 +130,9 @@ class Wallet:
         while True:
             number = next(attempts)
             attempt, successor = f"{stem}.{number}", f"{stem}.{number + 1}.lktx"
-            transaction = await self._claim(attempt, successor, call, deadline)
-            if transaction is None:
-                return Cancelled()
+            transaction = await self._claim(key, attempt, successor, call, deadline)
+            if not isinstance(transaction, Transaction):
+                return transaction
             if self._files.read(successor) is not None:
                 continue
             undecided = []
@@ -135,6 +141,8 @@ class Wallet:
                     return verdict
                 if verdict.code in UNDECIDED:
                     undecided.append(proof)
+            if call.payload is not None and (identity := Identity.read(self._files)):
+                await asyncio.to_thread(identity.count, self._sender.public)
             found: Paid | Dead | None = None
             with suppress(TimeoutError):
                 async with asyncio.timeout_at(deadline):
@@ -148,9 +156,9 @@ class Wallet:
                 return Unknown(transaction, call.refusal)
 
     async def _claim(
-        self, attempt: str, successor: str, call: _Call, deadline: float
-    ) -> Transaction | None:
-        """The attempt's transaction, or None if it is cancelled. The first caller decides."""
+        self, key: str, attempt: str, successor: str, call: _Call, deadline: float
+    ) -> Transaction | Cancelled | Unknown:
+        """The attempt's transaction, or else the call's outcome. The first caller decides."""
         name = f"{attempt}.lktx"
         # Read first, so that the attempt was written before them.
         was_begun = any(self._files.read(it) is not None for it in (successor, f"{attempt}.proof"))
@@ -160,16 +168,72 @@ class Wallet:
             raise DamagedWallet(f"{path} has lost its transaction, as later files of its key show")
         if proposed is None:
             self._require_wallet()
+            try:
+                salt = (await self._catch_up(deadline)).salt(key)
+            except Refusal as refusal:
+                return Unknown(cast(Transaction, None), refusal)
+            proposed = self._files.read(_found_name(salt))
+        if proposed is None:
             proposed = (
                 _CANCELLED
                 if call.payload is None
-                else await self._sign(call.payload, call, deadline)
+                else await self._sign(call.payload, salt, call, deadline)
             )
         saved = self._decode(name, await asyncio.to_thread(self._files.create, name, proposed))
         ours = (self._sender.public, call.payload)
         if saved and call.payload is not None and (saved.sender, saved.payload) != ours:
             raise KeyReused("this key was first used with another payload or sender")
-        return saved
+        return saved or Cancelled()
+
+    async def _catch_up(self, deadline: float) -> Identity:
+        """The wallet's identity, once the directory is known to lack no payment (rule 10)."""
+        files, sender = self._files, self._sender.public
+        identity = Identity.read(files) or await asyncio.to_thread(
+            Identity.give, files, is_new=False
+        )
+        origin = identity.origin(sender)
+        copy = f"copy.{origin}.{sender.hex()}"
+        if origin == identity.first_origin or files.read(f"{copy}.whole") is not None:
+            return identity
+        from_ms, until_ms = await asyncio.to_thread(self._gap, copy, identity.made_ms)
+        try:
+            async with asyncio.timeout_at(deadline):
+                sent = await self._client._sent_by(sender, from_ms, until_ms)
+        except (TimeoutError, Refusal, Invalid) as error:
+            why = (
+                "has not ended yet" if isinstance(error, TimeoutError) else f"has failed ({error})"
+            )
+            raise Refusal(
+                "catching_up",
+                f"this wallet is a copy, and its search of the log for payments that it lacks {why}"
+                f". Call again. Only if it surely lacks none, create the file `{copy}.whole` in it",
+            ) from None
+        for transaction in sent:
+            await asyncio.to_thread(
+                files.create, _found_name(transaction.salt), transaction.encoded
+            )
+        await asyncio.to_thread(files.create, f"{copy}.whole", b"")
+        return identity
+
+    def _gap(self, name: str, made_ms: int) -> tuple[int, int]:
+        """The time in which the directory may lack payments. The first caller decides."""
+        saved = self._files.read(name) or self._files.create(name, self._measure_gap(made_ms))
+        if not (match := re.fullmatch(rb"(\d+) (\d+)\s*", saved)):
+            raise DamagedWallet(f"{self._files.path / name} is damaged")
+        return int(match[1]), int(match[2])
+
+    def _measure_gap(self, newest_ms: int) -> bytes:
+        # An attempt without a proof may have been dated by a wrong clock.
+        for name in self._files.names():
+            if name.endswith(".proof"):
+                saved = self._files.read(name.removesuffix("proof") + "lktx")
+                with suppress(DamagedWallet):
+                    if saved and (paid := self._decode(name, saved)):
+                        newest_ms = max(newest_ms, paid.expiry_ms)
+        self._proofs.exchange_closings()
+        limit_ms, now_ms = self._client.committee.parameters.max_lifetime_ms, _now_ms()
+        from_ms = max(min(newest_ms, now_ms) - limit_ms, 0)
+        return b"%d %d\n" % (from_ms, now_ms + min(self._lifetime_ms, limit_ms))
 
     def _require_wallet(self) -> None:
         """Only in a wallet does a missing attempt show that none was made. 0.2.0 made no mark."""
@@ -178,7 +242,7 @@ class Wallet:
                 raise self._files.no_wallet()
             self._files.create(MARK, b"")
 
-    async def _sign(self, payload: bytes, call: _Call, deadline: float) -> bytes:
+    async def _sign(self, payload: bytes, salt: int, call: _Call, deadline: float) -> bytes:
         def fits(committee: Committee) -> bool:
             return len(payload) <= committee.parameters.max_payload_bytes
 
@@ -191,7 +255,11 @@ class Wallet:
                     await self._client.refresh_committees(until=fits)
         expiry_ms = _now_ms() + self._lifetime_ms
         return self._sender.sign(
-            self._client.committee, payload, ledger_only=call.is_forced, expiry_ms=expiry_ms
+            self._client.committee,
+            payload,
+            ledger_only=call.is_forced,
+            expiry_ms=expiry_ms,
+            salt=salt,
         ).encoded
 
     def _decode(self, name: str, saved: bytes) -> Transaction | None:
@@ -308,6 +376,10 @@ class Wallet:
             # On Ethereum, a client without a node cannot ask.
             pass
         return None
+
+
+def _found_name(salt: int) -> str:
+    return f"found.{salt:016x}"
 
 
 def _now_ms() -> int:

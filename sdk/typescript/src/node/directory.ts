@@ -6,7 +6,7 @@ import { dirname, join } from "node:path";
 
 import { noWallet, type WalletStore } from "../wallet-store.js";
 
-export function openDirectory(path: string, isNew = false): WalletStore {
+export function openFiles(path: string, isNew = false): WalletStore {
   if (isNew) fs.mkdirSync(path, { recursive: true });
   if (!fs.statSync(path, { throwIfNoEntry: false })) throw noWallet(path);
   const dir = fs.realpathSync(path);
@@ -47,7 +47,7 @@ async function link(dir: string, name: string, bytes: Uint8Array): Promise<void>
   }
 }
 
-function unless<T>(code: string, work: Promise<T>): Promise<T | undefined> {
+export function unless<T>(code: string, work: Promise<T>): Promise<T | undefined> {
   return work.catch((error) => (error.code === code ? undefined : Promise.reject(error)));
 }
 

@@ -3,7 +3,7 @@
 import type { OpenStream } from "../transport.js";
 import { GrpcSubmitter } from "./stream.js";
 
-export { openDirectory } from "./directory.js";
+export { openDirectory } from "./identity.js";
 export { runnerFor } from "./pool.js";
 export { request, requestAndClose } from "./request.js";
 

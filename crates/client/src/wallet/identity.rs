@@ -1,0 +1,123 @@
+//! How a wallet tells its own directory from a copy (rules 8 and 9 of `docs/spec/wallet.md`).
+
+use std::{
+    env,
+    fs::{self, File, Metadata},
+    io::{self, ErrorKind, Seek, SeekFrom, Write},
+    path::{Path, PathBuf},
+    time::{Duration, SystemTime},
+};
+
+use larkspur_proof::PublicKey;
+use sha2::{Digest, Sha256};
+use tempfile::NamedTempFile;
+
+use super::directory::{MARK, create, unless};
+
+const IDENTITY: &str = "identity";
+const TALLY: &str = "tally";
+
+pub struct Identity {
+    /// Random, and the same in every copy.
+    id: String,
+    pub made_ms: u64,
+    /// The [origin](Self::origin) of the directory that was first given this identity.
+    pub first_origin: String,
+}
+
+impl Identity {
+    pub fn read(dir: &Path) -> io::Result<Option<Self>> {
+        let saved = unless(&[ErrorKind::NotFound], fs::read(dir.join(IDENTITY)))?;
+        saved.map(|it| Self::parse(dir, &it)).transpose()
+    }
+
+    fn parse(dir: &Path, saved: &[u8]) -> io::Result<Self> {
+        if let [id, made_ms, origin] =
+            Vec::from_iter(String::from_utf8_lossy(saved).split_whitespace())[..]
+            && let (Ok(_), Ok(made_ms)) = (hex::decode(id), made_ms.parse())
+        {
+            return Ok(Self { id: id.into(), made_ms, first_origin: origin.into() });
+        }
+        Err(damaged(&dir.join(IDENTITY)))
+    }
+
+    /// Gives a directory an identity, unless another caller just has. Unless it `is_new`, it may be
+    /// a backup from before its first use, and then gets the id that it had.
+    pub fn give(dir: &Path, is_new: bool) -> io::Result<Self> {
+        let made = unix(fs::metadata(dir.join(MARK))?.modified());
+        let mut id = hex::encode(rand::random::<[u8; 16]>());
+        let name = hex::encode(Sha256::digest(format!("{} {}", made.as_secs(), dir.display())));
+        if !is_new && let Ok(noted) = notes().and_then(|it| create(&it, &name, id.as_bytes())) {
+            id = hex::decode(noted).ok().filter(|it| it.len() == 16).map_or(id, hex::encode);
+        }
+        create(dir, TALLY, b"")?;
+        let origin = origin_of(&fs::metadata(dir.join(TALLY))?);
+        let ours = format!("{id} {} {origin}\n", made.as_millis());
+        Self::parse(dir, &create(dir, IDENTITY, ours.as_bytes())?)
+    }
+
+    /// By this a copy knows the key's transactions in the log.
+    pub fn salt(&self, key: &str) -> u64 {
+        let hash = Sha256::digest(format!("{}{key}", self.id));
+        u64::from_be_bytes(*hash.first_chunk().expect("a hash has 32 bytes"))
+    }
+
+    /// A name that changes whenever the directory is copied, or is seen to have gone back.
+    pub fn origin(&self, dir: &Path, sender: PublicKey) -> io::Result<String> {
+        // Read first, as it is written last.
+        let noted = self.note(sender).and_then(fs::metadata).map_or(0, |it| it.len());
+        let path = dir.join(TALLY);
+        if unless(&[ErrorKind::NotFound], fs::metadata(&path))?.is_none_or(|it| it.len() < noted) {
+            let new = NamedTempFile::with_suffix_in(".tmp", dir)?;
+            new.as_file().set_len(noted)?;
+            new.persist(&path)?;
+        }
+        Ok(origin_of(&fs::metadata(path)?))
+    }
+
+    /// Counts a sending, so that every earlier state of the directory is behind this machine's note.
+    pub fn count(&self, dir: &Path, sender: PublicKey) -> io::Result<()> {
+        // Otherwise counting could hide that it has gone back.
+        self.origin(dir, sender)?;
+        let mut tally = File::options().append(true).open(dir.join(TALLY))?;
+        tally.write_all(&[0])?;
+        let last = tally.stream_position()?.saturating_sub(1);
+        tally.sync_data()?;
+        // A machine that cannot keep the note can still pay.
+        _ = self.note(sender).and_then(|path| {
+            let mut note = File::options().write(true).create(true).truncate(false).open(path)?;
+            note.seek(SeekFrom::Start(last))?;
+            note.write_all(&[0])
+        });
+        Ok(())
+    }
+
+    fn note(&self, sender: PublicKey) -> io::Result<PathBuf> {
+        Ok(notes()?.join(format!("{}.{sender}", self.id)))
+    }
+}
+
+pub fn damaged(path: &Path) -> io::Error {
+    io::Error::new(ErrorKind::InvalidData, format!("{} is damaged", path.display()))
+}
+
+/// Where this machine keeps what must not go back with a wallet's directory.
+fn notes() -> io::Result<PathBuf> {
+    let given = env::var_os("XDG_STATE_HOME").filter(|it| !it.is_empty()).map(PathBuf::from);
+    let state = given.or_else(|| Some(env::home_dir()?.join(".local/state")));
+    let path = state.ok_or(ErrorKind::NotFound)?.join("larkspur/wallets");
+    fs::create_dir_all(&path).map(|()| path)
+}
+
+/// No tool that copies files can keep both of these.
+fn origin_of(tally: &Metadata) -> String {
+    #[cfg(unix)]
+    let inode = std::os::unix::fs::MetadataExt::ino(tally);
+    #[cfg(not(unix))]
+    let inode = 0;
+    format!("{inode}-{}", unix(tally.created()).as_millis())
+}
+
+fn unix(time: io::Result<SystemTime>) -> Duration {
+    time.ok().and_then(|it| it.duration_since(SystemTime::UNIX_EPOCH).ok()).unwrap_or_default()
+}

@@ -1,0 +1,115 @@
+"""How a wallet tells its own directory from a copy (rules 8 and 9 of docs/spec/wallet.md)."""
+
+import ctypes
+import os
+import re
+import secrets
+import struct
+import sys
+import tempfile
+from contextlib import suppress
+from dataclasses import dataclass
+from hashlib import sha256
+from pathlib import Path
+from typing import Self
+
+from ._directory import MARK, Directory
+from ._errors import DamagedWallet
+
+_IDENTITY, _TALLY = "identity", "tally"
+_AT_FDCWD, _STATX_BTIME = -100, 0x800
+# Of Linux's `struct statx`: the mask, and the seconds and nanoseconds of the birth time.
+_STATX = struct.Struct("=I76xqI164x")
+
+
+@dataclass(frozen=True)
+class Identity:
+    directory: Path
+    id: str
+    """Random, and the same in every copy."""
+    made_ms: int
+    first_origin: str
+    """The `origin` of the directory that was first given this identity."""
+
+    @classmethod
+    def read(cls, files: Directory) -> Self | None:
+        saved = files.read(_IDENTITY)
+        return None if saved is None else cls._parse(files.path, saved)
+
+    @classmethod
+    def _parse(cls, directory: Path, saved: bytes) -> Self:
+        if not (match := re.fullmatch(rb"([0-9a-f]+) (\d+) ([\d-]+)\s*", saved)):
+            raise DamagedWallet(f"{directory / _IDENTITY} is damaged")
+        return cls(directory, match[1].decode(), int(match[2]), match[3].decode())
+
+    @classmethod
+    def give(cls, files: Directory, *, is_new: bool) -> Self:
+        """Unless it is new, it may be a backup from before its first use, and gets its old id."""
+        made_ms = (files.path / MARK).stat().st_mtime_ns // 1_000_000
+        id, name = secrets.token_hex(16), sha256(os.fsencode(f"{made_ms // 1000} {files.path}"))
+        if not is_new:
+            with suppress(OSError):
+                noted = Directory(_notes()).create(name.hexdigest(), id.encode())
+                id = noted.decode() if re.fullmatch(b"[0-9a-f]{32}", noted) else id
+        files.create(_TALLY, b"")
+        ours = f"{id} {made_ms} {_origin_of(files.path / _TALLY)}\n"
+        return cls._parse(files.path, files.create(_IDENTITY, ours.encode()))
+
+    def salt(self, key: str) -> int:
+        """By this a copy knows the key's transactions in the log."""
+        return int.from_bytes(sha256((self.id + key).encode()).digest()[:8])
+
+    def origin(self, sender: bytes) -> str:
+        """A name that changes whenever the directory is copied, or is seen to have gone back."""
+        tally, noted = self.directory / _TALLY, 0
+        # Read first, as it is written last.
+        with suppress(OSError):
+            noted = self._note(sender).stat().st_size
+        if not tally.exists() or tally.stat().st_size < noted:
+            with tempfile.NamedTemporaryFile(dir=tally.parent, suffix=".tmp", delete=False) as new:
+                new.truncate(noted)
+            os.replace(new.name, tally)
+        return _origin_of(tally)
+
+    def count(self, sender: bytes) -> None:
+        """Counts a sending, so that every earlier state of the directory is behind the note."""
+        # Otherwise counting could hide that it has gone back.
+        self.origin(sender)
+        flags = os.O_WRONLY | os.O_APPEND | os.O_SYNC
+        with open(os.open(self.directory / _TALLY, flags), "ab", buffering=0) as tally:
+            tally.write(b"\0")
+            last = tally.tell() - 1
+        flags = os.O_WRONLY | os.O_CREAT
+        # A machine that cannot keep the note can still pay.
+        with suppress(OSError), open(os.open(self._note(sender), flags, 0o600), "wb") as note:
+            note.seek(last)
+            note.write(b"\0")
+
+    def _note(self, sender: bytes) -> Path:
+        return _notes() / f"{self.id}.{sender.hex()}"
+
+
+def _notes() -> Path:
+    """Where this machine keeps what must not go back with a wallet's directory."""
+    state = os.environ.get("XDG_STATE_HOME") or os.path.expanduser("~/.local/state")
+    if state.startswith("~"):
+        raise FileNotFoundError("this user has no home directory")
+    path = Path(state, "larkspur/wallets")
+    path.mkdir(parents=True, exist_ok=True)
+    return path
+
+
+def _origin_of(tally: Path) -> str:
+    """No tool that copies files can keep both of these."""
+    return f"{tally.stat().st_ino}-{_birth_ms(tally)}"
+
+
+def _birth_ms(path: Path) -> int:
+    """It is 0 if the file system keeps none. On Linux, `os.stat` never gives it."""
+    if sys.platform != "linux":
+        return int(getattr(path.stat(), "st_birthtime", 0) * 1000)
+    answer = ctypes.create_string_buffer(_STATX.size)
+    if statx := getattr(ctypes.CDLL(None), "statx", None):
+        statx(_AT_FDCWD, bytes(path), 0, _STATX_BTIME, answer)
+    mask, seconds, nanoseconds = _STATX.unpack(answer.raw)
+    return int(seconds * 1000 + nanoseconds // 1_000_000) if mask & _STATX_BTIME else 0

@@ -1,0 +1,89 @@
+// How a wallet tells its own directory from a copy (rules 8 and 9 of docs/spec/wallet.md).
+
+import { createHash, randomBytes, randomUUID } from "node:crypto";
+import { constants, realpathSync } from "node:fs";
+import fs from "node:fs/promises";
+import { homedir } from "node:os";
+import { join } from "node:path";
+
+import { damaged, type Directory, type Identity, MARK } from "../wallet-store.js";
+import { openFiles, unless } from "./directory.js";
+
+const [IDENTITY, TALLY] = ["identity", "tally"];
+
+const hashOf = (text: string) => createHash("sha256").update(text).digest();
+
+export function openDirectory(path: string, isNew = false): Directory {
+  const [files, dir] = [openFiles(path, isNew), realpathSync(path)];
+  return {
+    ...files,
+    readIdentity: () => files.read(IDENTITY).then((saved) => saved && parse(dir, saved)),
+    async giveIdentity(isNew) {
+      const { mtimeMs } = await fs.stat(join(dir, MARK), { bigint: true });
+      let id = randomBytes(16).toString("hex");
+      if (!isNew) {
+        const name = hashOf(`${mtimeMs / 1000n} ${dir}`).toString("hex");
+        const noted = await inNotes((notes) => openFiles(notes).create(name, Buffer.from(id)));
+        if (/^[0-9a-f]{32}$/.test(`${noted}`)) id = `${noted}`;
+      }
+      await files.create(TALLY, new Uint8Array());
+      const ours = `${id} ${mtimeMs} ${await originOf(join(dir, TALLY))}\n`;
+      return parse(dir, await files.create(IDENTITY, Buffer.from(ours)));
+    },
+  };
+}
+
+function parse(dir: string, saved: Uint8Array): Identity {
+  const text = new TextDecoder().decode(saved);
+  const [, id, madeMs, firstOrigin] = /^([0-9a-f]+) (\d+) ([\d-]+)\s*$/.exec(text) ?? [];
+  if (!firstOrigin) throw damaged(IDENTITY);
+  const tally = join(dir, TALLY);
+  return {
+    madeMs: Number(madeMs),
+    firstOrigin,
+    salt: (key) => hashOf(id + key).readBigUInt64BE(),
+    async origin(sender) {
+      // Read first, as it is written last.
+      const noted = (await inNotes((notes) => fs.stat(join(notes, `${id}.${sender}`))))?.size ?? 0;
+      const counted = await unless("ENOENT", fs.stat(tally));
+      if (!counted || counted.size < noted) {
+        const temporary = join(dir, `${randomUUID()}.tmp`);
+        await fs.writeFile(temporary, "", { mode: 0o600 });
+        await fs.truncate(temporary, noted);
+        await fs.rename(temporary, tally);
+      }
+      return originOf(tally);
+    },
+    async count(sender) {
+      // Otherwise counting could hide that it has gone back.
+      await this.origin(sender);
+      await fs.appendFile(tally, "\0", { flag: "as" });
+      const { size } = await fs.stat(tally);
+      await inNotes(async (notes) => {
+        const flags = constants.O_WRONLY | constants.O_CREAT;
+        const note = await fs.open(join(notes, `${id}.${sender}`), flags);
+        await note.write("\0", size - 1).finally(() => note.close());
+      });
+    },
+  };
+}
+
+/** Works where this machine keeps what must not go back with a wallet. One that cannot can still pay. */
+async function inNotes<T>(work: (notes: string) => Promise<T>): Promise<T | undefined> {
+  try {
+    const state = process.env.XDG_STATE_HOME || join(homedir(), ".local/state");
+    const notes = join(state, "larkspur/wallets");
+    await fs.mkdir(notes, { recursive: true });
+    return await work(notes);
+  } catch {
+    return undefined;
+  }
+}
+
+/** No tool that copies files can keep both the inode and the time of birth. */
+async function originOf(tally: string): Promise<string> {
+  const { ino, birthtimeMs } = await fs.stat(tally, { bigint: true });
+  // Where it cannot ask for a time of birth, Node gives that of the last change. /proc has none.
+  const isInvented = (await fs.stat("/proc").catch(() => undefined))?.birthtimeMs;
+  return `${ino}-${isInvented ? 0 : birthtimeMs}`;
+}
