@@ -25,5 +25,5 @@ The search is the one that proves a fate, so it reads whole batches and rounds, 
 **Cost.** A fifth sync for each payment: 0.7 ms of 34, in Python against `larkspur dev`. A wallet that was merely moved to another file system also searches once, unless its owner vouches for it: a minute, two rounds and the reading, which came to 66 s there.
 Meanwhile it cannot force a new key past a silent committee. The search holds its sender's transactions in memory, and begins anew in a new process.
 
-**Left.** A snapshot of the whole machine, or of the volume on another machine, changes nothing that a wallet can see. Nor does a copy from before it had an identity, elsewhere.
+**Left.** A snapshot of the whole machine, or of the volume on another machine, changes nothing that a wallet can see. Nor does a copy that has only its mark and is put in another place, or one that only 0.2.0 has used. A store of the caller's own, in TypeScript, has no files to go by.
 `known_issue_an_old_copy_of_a_wallet_pays_a_key_again` has two directories of which neither shows a sign, and so stays.
