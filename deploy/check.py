@@ -84,6 +84,7 @@ class Network:
         services = yaml.safe_load(self.localised("compose.yaml"))["services"]
         self.env = os.environ | services["client"]["environment"]
         self.env["PATH"] = f"{self.dir}:{self.env['PATH']}"
+        self.env["LARKSPUR_NOTE_DIR"] = str(self.dir)
 
         self.run(*services["init"]["entrypoint"], *services["init"]["command"])
         for service in services.values():

@@ -49,6 +49,8 @@ services:
     command: >-
       ledger --key net/ledger/ledger.key --data net/ledger/data --mirror net/ledger/data-mirror
       --listen 0.0.0.0:7000 --admin-listen 10.213.0.6:7001 --round-seconds 5
+    # Its run note must outlast the container.
+    volumes: ["network:/var/lib/larkspur", "ledger-note:/var/tmp"]
     networks: { default: {}, monitoring: { ipv4_address: 10.213.0.6 } }
   watcher:
     <<: *server
@@ -84,3 +86,4 @@ networks:
 
 volumes:
   network:
+  ledger-note:

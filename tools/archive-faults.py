@@ -153,7 +153,7 @@ def play(net: Network, rate: int, seconds: int) -> None:
     net.run(f"init --dir net --base-port {net.port} --max-lifetime-ms 10000 {settings}")
     files = "--key net/ledger/ledger.key --data net/ledger/data --mirror net/ledger/data-mirror"
     files += f" --archive {ARCHIVE} --retention-seconds 1"
-    ledger = f"ledger {files} --round-seconds 2 --listen 127.0.0.1:{net.port}"
+    ledger = f"ledger {files} --note-dir . --round-seconds 2 --listen 127.0.0.1:{net.port}"
     ledger += f" --admin-listen 127.0.0.1:{net.port + 1}"
     net.start("ledger", ledger)
     for member in range(4):

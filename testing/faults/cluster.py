@@ -177,6 +177,7 @@ class Cluster:
             self.log_seen("ledger_retention", ms=1000 * args.retention_seconds)
         return [
             "LARKSPUR_TEST_CONTROLS=true",
+            f"LARKSPUR_NOTE_DIR={self.work}",
             *self._server(larkspur, "ledger", self.ledger),
             *(f"--mirror={disk.data}" for disk in self.ledger.disks[1:]),
             f"--key={net}/ledger/ledger.key",

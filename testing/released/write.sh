@@ -11,7 +11,7 @@ trap 'kill -9 "${pids[@]}" 2> /dev/null || true; rm -rf "$dir"' EXIT
 cd "$dir"
 "$larkspur" init --dir net --base-port "$port" --set warm_memory_mib=0 --set mirror=mirror > /dev/null
 cd net
-export LARKSPUR_COMMITTEE=committee.json
+export LARKSPUR_COMMITTEE=committee.json LARKSPUR_NOTE_DIR=$dir
 
 start() { "$larkspur" "$@" 2>> ../log & pids+=($!); }
 wait_for() { until grep -q "$3" < <(curl -sf "127.0.0.1:$1$2"); do sleep 0.1; done; }

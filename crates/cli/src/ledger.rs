@@ -1,5 +1,5 @@
 use std::{
-    env, fs,
+    fs,
     net::SocketAddr,
     num::NonZero,
     path::{Path, PathBuf},
@@ -10,7 +10,7 @@ use anyhow::Context;
 use larkspur_api::server::Tls;
 use larkspur_archive::Access;
 use larkspur_ledger::{Config, Directories, DiskError, Pruning, Restored, Service, ServiceError};
-use larkspur_proof::{Domain, Round, SecretKey};
+use larkspur_proof::{Domain, NetworkId, Round, SecretKey};
 
 use crate::{
     archive,
@@ -48,6 +48,24 @@ pub struct Args {
     committee: CommitteeArg,
     #[command(flatten)]
     serve: Option<Serve>,
+    #[command(flatten)]
+    environment: Environment,
+}
+
+// A variable counts as a flag that was given, so among `Serve` it would make `restore` need all of those.
+#[derive(clap::Args)]
+struct Environment {
+    /// Where to keep a small note for the next start on this machine, by which that notices old copies
+    /// of both directories. It must outlast a boot, and no backup or snapshot of theirs should hold it
+    #[arg(long, value_name = "DIR", env = "LARKSPUR_NOTE_DIR", default_value = "/var/tmp")]
+    #[arg(alias = "runtime-dir")]
+    note_dir: PathBuf,
+    /// For tests only: also serve /stall and /resume there, with which any caller stops settlement
+    // Lets a test stall settlement; there is no gain to measure. Off because the admin port has no
+    // authentication, so that any web page could stall the ledger. Turn it on only in tests
+    // (journal 257).
+    #[arg(long, env = "LARKSPUR_TEST_CONTROLS")]
+    test_controls: bool,
 }
 
 #[derive(clap::Subcommand)]
@@ -96,22 +114,12 @@ struct Serve {
     // Optional only so that the error can say where set-up has put it.
     #[arg(long, value_name = "DIR")]
     mirror: Option<PathBuf>,
-    /// Where to keep a small note for the next start on this machine, by which that notices old copies
-    /// of both directories. No backup or snapshot should hold it [default: the temporary directory]
-    #[arg(long, value_name = "DIR")]
-    runtime_dir: Option<PathBuf>,
     /// Where to serve gRPC and HTTP/JSON
     #[arg(long, value_name = "ADDR")]
     listen: SocketAddr,
     /// Where to serve /metrics, /livez and /readyz. Keep it private
     #[arg(long, value_name = "ADDR")]
     admin_listen: Option<SocketAddr>,
-    /// For tests only: also serve /stall and /resume there, with which any caller stops settlement
-    // Lets a test stall settlement; there is no gain to measure. Off because the admin port has no
-    // authentication, so that any web page could stall the ledger. Turn it on only in tests
-    // (journal 257).
-    #[arg(long, env = "LARKSPUR_TEST_CONTROLS")]
-    test_controls: bool,
     /// How long a round lasts. Fractions are allowed
     #[arg(long, value_name = "SECONDS", default_value = "60", value_parser = seconds)]
     round_seconds: Duration,
@@ -155,8 +163,8 @@ pub async fn run(args: Args, output: Output) -> Result {
     match (args.command, args.serve) {
         (Some(Command::Restore(args)), _) => restore(args, output).await,
         (None, flags) => {
-            serve(&args.committee, flags.context("give --key, --data, --mirror and --listen")?)
-                .await
+            let flags = flags.context("give --key, --data, --mirror and --listen")?;
+            serve(&args.committee, flags, args.environment).await
         }
     }
 }
@@ -206,7 +214,7 @@ fn check_archives(urls: &[String], copies: NonZero<usize>) -> Result {
     larkspur_archive::Location::require_distinct(urls).advise("check each --archive")
 }
 
-async fn serve(committee: &CommitteeArg, args: Serve) -> Result {
+async fn serve(committee: &CommitteeArg, args: Serve, environment: Environment) -> Result {
     check_archives(&args.archive, args.archive_copies)?;
     let tls_files = args.tls_certificate.zip(args.tls_key);
     let tls = tls_files.map(|(chain, key)| Tls::from_pem_files(&chain, &key)).transpose()?;
@@ -220,7 +228,7 @@ async fn serve(committee: &CommitteeArg, args: Serve) -> Result {
     let archives = args.archive.iter().map(open).collect::<Result<_>>()?;
     let pruning =
         Pruning { copies: args.archive_copies, retention_seconds: args.retention_seconds };
-    let run_note = args.runtime_dir.unwrap_or_else(env::temp_dir).join(note_name(&key, &args.key)?);
+    let run_note = environment.note_dir.join(note_name(&key, committee.network()));
     let service = Service::open(Config {
         committee,
         key,
@@ -248,15 +256,17 @@ async fn serve(committee: &CommitteeArg, args: Serve) -> Result {
         tracing::warn!(%round, "disowning what another copy has signed up to this round");
     }
     tracing::info!(address = %api.local_addr()?, "the ledger is serving");
-    let served = service.with_test_controls(args.test_controls).serve(api, admin, stop).await;
+    let served =
+        service.with_test_controls(environment.test_controls).serve(api, admin, stop).await;
     served.map_err(|error| advised(error, "repair the disk, and start the ledger again"))
 }
 
-/// Each key file has a note of its own. Nobody without the key can guess its name, and take that first.
-fn note_name(key: &SecretKey, key_file: &Path) -> Result<String> {
-    let path = std::path::absolute(key_file)?;
-    let secret = key.sign(RUN_NOTE, path.as_os_str().as_encoded_bytes());
-    Ok(format!("larkspur-ledger-{}-{}", key.public(), RUN_NOTE.hash(&secret.0)))
+/// All copies of a ledger that one user runs share a note. Nobody without the key can guess its name,
+/// and take that first.
+fn note_name(key: &SecretKey, network: NetworkId) -> String {
+    let user = rustix::process::geteuid().as_raw().to_be_bytes();
+    let secret = key.sign(RUN_NOTE, &[&network.0[..], &user].concat());
+    format!("larkspur-ledger-{}-{}", key.public(), RUN_NOTE.hash(&secret.0))
 }
 
 /// Abandoned copies (G22c): the round that the operator has chosen, if the file exists.
@@ -287,6 +297,10 @@ fn advised(error: ServiceError, otherwise: &'static str) -> Failure {
         ServiceError::Disk(DiskError::Diverged(..)) => DIVERGED,
         ServiceError::Disk(DiskError::OldFormat(_) | DiskError::Version(..)) => {
             "run the version that made this directory"
+        }
+        ServiceError::RunsTwice(_) => "stop that one first",
+        ServiceError::NotDisowned(_) => {
+            "start on the directory that has that round, or give --disown-once its number"
         }
         _ => otherwise,
     };

@@ -205,6 +205,69 @@ fn the_ledger_refuses_an_empty_directory_and_catches_up_on_an_old_copy() {
     );
 }
 
+/// `start FOLDER` runs a ledger, which gives a receipt that no member sees. After the `outage` it is
+/// started on an old copy of its folder, and must know that.
+fn assert_old_copy_is_noticed(start: &str, outage: &str) {
+    let script = format!(
+        "export LARKSPUR_COMMITTEE=committee.json
+         ledger() {{
+           echo larkspur ledger --key $1/ledger.key --data $1/data --mirror $1/data-mirror \
+             --listen 127.0.1.5:7000 --admin-listen 127.0.1.5:7001 --round-seconds 1
+         }}
+         {start}
+         cp -a ledger old
+         start ledger & running=$!
+         until curl -s 127.0.1.5:7000; do kill -0 $running; sleep 0.2; done
+         larkspur force exit --ledger-only --wait --out exit.lkfp
+         kill -9 $running; wait $running || true
+         {outage}
+         start old & running=$!
+         until curl -s 127.0.1.5:7001/metrics > metrics; do kill -0 $running; sleep 0.2; done
+         grep -x 'larkspur_ledger_catching_up 1' metrics"
+    );
+    follow_guide(JOINED, &script);
+}
+
+/// A preloaded library keeps what was last synced of the note.
+#[test]
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+fn the_ledgers_run_note_outlasts_a_power_cut() {
+    let start = r#"cc -shared -fPIC -o shim.so -x c - <<< '
+        #include <fcntl.h>
+        #include <stdio.h>
+        #include <string.h>
+        #include <sys/sendfile.h>
+        #include <unistd.h>
+        int fdatasync(int file) {
+            char link[32], path[4096] = {0};
+            sprintf(link, "/proc/self/fd/%d", file);
+            if (readlink(link, path, 4095) > 0 && strstr(path, "/run-notes/")) {
+                int synced = open("synced", O_WRONLY | O_CREAT, 0600);
+                sendfile(synced, file, &(off_t){0}, 1 << 30);
+                close(synced);
+            }
+            return fsync(file);
+        }'
+        mkdir run-notes
+        start() { LARKSPUR_NOTE_DIR=run-notes LD_PRELOAD=./shim.so exec $(ledger $1); }"#;
+    assert_old_copy_is_noticed(
+        start,
+        "touch synced; find run-notes -type f -exec cp synced {} ';'",
+    );
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn by_default_the_ledgers_run_note_outlasts_a_boot() {
+    let start = r#"unset LARKSPUR_NOTE_DIR
+        export TMPDIR=$PWD/tmp
+        mkdir tmp var-tmp
+        # On a host that forbids this, nothing is tested.
+        unshare -Urm mount --bind var-tmp /var/tmp || exit 0
+        start() { exec unshare -Urm sh -c "mount --bind var-tmp /var/tmp && exec $(ledger $1)"; }"#;
+    assert_old_copy_is_noticed(start, "rm -rf tmp/*");
+}
+
 #[test]
 fn a_ledger_that_is_moved_does_not_leave_its_mirror_behind() {
     follow_guide(

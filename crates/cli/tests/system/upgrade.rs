@@ -63,7 +63,7 @@ impl Network {
     fn start_ledger(&self) -> Child {
         self.start(&format!(
             "ledger --key ledger/ledger.key --data ledger/data --mirror ledger/data-mirror \
-             --round-seconds 1 --listen {} --admin-listen {}",
+             --note-dir . --round-seconds 1 --listen {} --admin-listen {}",
             self.address(0),
             self.address(1)
         ))

@@ -26,7 +26,7 @@ mod witnesses;
 mod writer;
 
 use std::{
-    path::Path,
+    path::PathBuf,
     sync::{Arc, Mutex},
     time::Duration,
 };
@@ -59,6 +59,7 @@ use self::{
     member_clocks::MemberClocks,
     recent_slots::RecentSlots,
     release::Release,
+    run_note::{Note, NoteFile},
     witnesses::Witnesses,
     writer::{Command, Tip, Writer},
 };
@@ -101,6 +102,12 @@ pub enum ServiceError {
     /// Time is kept in milliseconds.
     #[error("a round must last from a millisecond to a day")]
     RoundLength,
+    /// The two would sign rival rounds (G22j).
+    #[error("another ledger with this key is running on this machine: it has locked {0}")]
+    RunsTwice(PathBuf),
+    /// The operator has disowned less than the directories lack (G22c).
+    #[error("by its run note the ledger has signed in round {0}, which is not disowned")]
+    NotDisowned(Round),
     /// See [`DiskError`].
     #[error(transparent)]
     Disk(#[from] DiskError),
@@ -125,6 +132,7 @@ pub struct Service {
     on_schedule_ms: Option<u64>,
     has_test_controls: bool,
     pruning: Option<Pruning>,
+    run_note: Option<(NoteFile, Note)>,
 }
 
 impl Service {
@@ -193,25 +201,8 @@ impl Service {
             on_schedule_ms,
             has_test_controls: false,
             pruning: None,
+            run_note: None,
         })
-    }
-
-    /// Goes on from the run note at `path`, and keeps that for the next start (G22j). It must be outside
-    /// whatever is restored with the directories. It blocks.
-    pub fn with_run_note(mut self, path: &Path) -> Result<Self, ServiceError> {
-        let mut note = self.ledger.release.note.open(path).unwrap_or_else(|error| {
-            tracing::warn!(%error, file = %path.display(), "going on without a run note");
-            Default::default()
-        });
-        if self.ledger.disowns_note(&note) {
-            note = Default::default();
-            self.ledger.release.note.update(|it| *it = note.clone());
-        }
-        self.on_schedule_ms = self.on_schedule_ms.into_iter().chain(note.round_opened_ms()).min();
-        if !self.writer.resume(&note)? {
-            self.ledger.witnesses.resume(&note);
-        }
-        Ok(self)
     }
 
     /// Serves `/stall` and `/resume` on the admin port, with which any caller stops settlement.
@@ -257,8 +248,16 @@ impl Service {
         admin: Option<TcpListener>,
         stop: impl Future<Output = ()>,
     ) -> Result<(), ServiceError> {
-        let Self { ledger, writer, commands, options, on_schedule_ms, has_test_controls, pruning } =
-            self;
+        let Self {
+            ledger,
+            writer,
+            commands,
+            options,
+            on_schedule_ms,
+            has_test_controls,
+            pruning,
+            run_note,
+        } = self;
         let writer = spawn_blocking(move || writer.run(commands));
         let stopped = async {
             tokio::select! {
@@ -266,7 +265,7 @@ impl Service {
                 _ = join(ledger.report_witnesses(), ledger.close_rounds(on_schedule_ms)) => {}
                 _ = ledger.release_without_quorum() => {}
                 () = ledger.watch_catch_up() => {}
-                () = ledger.keep_run_note() => {}
+                () = ledger.keep_run_note(run_note) => {}
                 () = ledger.take_from_archives().boxed() => {}
                 () = ledger.prune(pruning) => {}
                 () = ledger.tick_while_in_doubt() => {}
@@ -423,6 +422,8 @@ impl Ledger {
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             ticks.tick().await;
+            // Unreleased rounds stay in memory, so they must not pile up while the note's disk hangs.
+            _ = self.unless_catching_up(self.until_noted()).await;
             while self.ask(Command::Close).await.is_err() {
                 // The ledger is stopping, or else the round closes once it has caught up.
                 if self.commands.is_closed() || self.tip_when(|_| true).await.is_err() {

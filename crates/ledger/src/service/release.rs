@@ -1,5 +1,6 @@
 //! Release (G22h): a round or a receipt leaves the ledger only once a quorum of members has synced its
-//! draft. The wait is bounded, because forcing must work while the committee is silent.
+//! draft. The wait is bounded, because forcing must work while the committee is silent. The run note
+//! must then have it too (G22j).
 //!
 //! Rounds and slots form one sequence, in which a round comes after its slots. So one position says how
 //! far that sequence is written, how far a member has synced it, or how far it is released.
@@ -12,13 +13,13 @@ use std::{
 };
 
 use larkspur_api::{Code, Refusal, server::Connection};
-use larkspur_proof::{Committee, FinalRound, MemberId, Position, Round, TxId};
+use larkspur_proof::{Committee, FinalRound, MemberId, Position, Round};
 use tokio::{
     sync::watch,
     time::{Instant, timeout},
 };
 
-use super::{Ledger, run_note::NoteFile, witnesses::Call};
+use super::{Ledger, witnesses::Call};
 use crate::draft::StartNumber;
 
 /// The wait is made of this many steps, so that a pause of the ledger uses up only one.
@@ -93,10 +94,18 @@ impl Members {
     }
 }
 
+/// The lower of the two is released.
+struct Limits {
+    /// How far members need not be waited for any more.
+    allowed: Position,
+    /// How far the run note is synced, if there is one.
+    noted: Option<Position>,
+}
+
 pub(super) struct Release {
     members: Mutex<Members>,
     released: watch::Sender<Position>,
-    pub(super) note: NoteFile,
+    limits: watch::Sender<Limits>,
     /// See [`StartNumber::start`].
     start: u64,
     /// The last number of this start that a quorum has synced, or 0. It changes under the lock of `members`.
@@ -109,7 +118,7 @@ impl Release {
         Self {
             members: Members::new(committee, expects_all, 0).into(),
             released: watch::Sender::new(end_of(Round(0))),
-            note: NoteFile::default(),
+            limits: watch::Sender::new(Limits { allowed: end_of(Round(0)), noted: None }),
             start: rand::random(),
             rank: watch::Sender::new(0),
         }
@@ -143,11 +152,30 @@ impl Release {
         self.released.subscribe()
     }
 
+    pub(super) fn allowed(&self) -> Position {
+        self.limits.borrow().allowed
+    }
+
+    pub(super) async fn until_allowed_beyond(&self, position: Position) {
+        _ = self.limits.subscribe().wait_for(|it| it.allowed > position).await;
+    }
+
     pub(super) fn raise(&self, to: Position) {
-        if to > self.position() {
-            self.note.update(|note| note.released = note.released.max(to));
+        if to > self.allowed() {
+            self.change_limits(|limits| limits.allowed = limits.allowed.max(to));
         }
-        self.released.send_if_modified(|it| std::mem::replace(it, to.max(*it)) < to);
+    }
+
+    pub(super) fn set_noted(&self, noted: Option<Position>) {
+        self.change_limits(|limits| limits.noted = noted);
+    }
+
+    fn change_limits(&self, change: impl FnOnce(&mut Limits)) {
+        self.limits.send_modify(|limits| {
+            change(limits);
+            let to = limits.noted.map_or(limits.allowed, |it| it.min(limits.allowed));
+            self.released.send_if_modified(|it| std::mem::replace(it, to.max(*it)) < to);
+        });
     }
 
     /// Counts only this committee's members from now on, unless a later one has taken over (G26).
@@ -195,7 +223,7 @@ impl Release {
 
     /// Releases all before `overdue`, whether or not members have it.
     fn stop_waiting_for(&self, overdue: Position) {
-        if overdue > self.position() {
+        if overdue > self.allowed() {
             tracing::warn!(before = %overdue, "releasing what too few members have synced");
             let mut members = self.members();
             members.expects_all = false;
@@ -222,15 +250,10 @@ impl Ledger {
         }
     }
 
-    /// The same for the receipt or the proof of a slot, which the run note must then have (G22j).
-    pub(super) async fn until_promised(&self, id: TxId, slot: Position) -> Result<(), Refusal> {
-        self.until_released(slot.plus(1)).await?;
-        self.release.note.update(|note| {
-            if slot >= note.promised {
-                (note.promised, note.promised_id) = (slot.plus(1), Some(id));
-            }
-        });
-        Ok(())
+    /// Waits for whatever only the run note still holds back (G22j).
+    pub(super) async fn until_noted(&self) -> Result<(), Refusal> {
+        let written = self.tip.borrow().written;
+        self.until_released(self.release.allowed().min(written)).await
     }
 
     /// The last round before a position that is `released`, for an answer that cannot wait.

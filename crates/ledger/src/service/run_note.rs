@@ -1,26 +1,30 @@
 //! The run note (G22j): what one process of the ledger tells the next on the same machine. It lies
 //! outside both directories, so it is still current when they are old copies.
 //!
-//! It is never synced, and the ledger goes on without it. A note that is old asks for less.
+//! No round and no receipt leaves before the note that covers it is synced. If the file cannot be used,
+//! the ledger goes on without it. A note that is old asks for less.
+
+mod file;
 
 use std::{
-    fs::{self, File},
-    io::{self, Read},
-    os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt},
-    path::{Path, PathBuf},
-    sync::Mutex,
+    fs::{self, TryLockError},
+    future::pending,
+    io,
+    path::Path,
+    sync::Arc,
     time::Duration,
 };
 
 use bytes::Bytes;
 use larkspur_api::uptime::Uptime;
-use larkspur_proof::{Position, RoundHeader, TxId, codec::Codec, codec_of_fields};
-use rustix::{fs::OFlags, process::geteuid};
-use tokio::time::sleep;
+use larkspur_chain::slots::is_inbox_of;
+use larkspur_proof::{Position, Round, Transaction, TxId, codec_of_fields};
+use tokio::{task::spawn_blocking, time::timeout};
 
-use super::{Ledger, clock::Reading};
+pub(super) use self::file::NoteFile;
+use self::file::kept_of;
+use super::{Ledger, Service, ServiceError, clock::Reading, writer::Tip};
 
-const VERSION: u8 = 1;
 const PERIOD: Duration = Duration::from_millis(100);
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 /// Waits add up across outages of this length, which is twice the longest pause of common supervisors.
@@ -28,14 +32,10 @@ const LONGEST_RESTART: Duration = Duration::from_secs(600);
 
 #[derive(Clone, Default)]
 pub(super) struct Note {
-    /// How far rounds and slots were released (G22h).
+    /// The rounds and the receipts before this position may have left (G22h).
     pub(super) released: Position,
-    /// The slot after the last whose receipt or proof has left.
-    pub(super) promised: Position,
-    /// The transaction in that last slot.
-    pub(super) promised_id: Option<TxId>,
-    /// The first round that was closed under this note. It says which history the note is of.
-    first_round: Option<RoundHeader>,
+    /// The transaction in the slot before it, unless a round ends there.
+    pub(super) last_id: Option<TxId>,
     /// The uptime at which the open round began.
     opened_ms: u64,
     /// How long starts have waited for witnesses so far. `None` if the wait was over.
@@ -51,9 +51,7 @@ pub(super) struct Note {
 
 codec_of_fields!(Note {
     released,
-    promised,
-    promised_id,
-    first_round,
+    last_id,
     opened_ms,
     listened_ms,
     time_ms,
@@ -101,93 +99,122 @@ fn boot() -> Bytes {
     fs::read(BOOT_ID).unwrap_or_default().into()
 }
 
-/// The file is the version, a CRC-32, a length and a [`Note`]. By default there is none.
-#[derive(Default)]
-pub(super) struct NoteFile(Mutex<Option<(File, PathBuf, Note)>>);
-
-impl NoteFile {
-    /// Takes the file at `path`, and returns the note of the last run, which is empty if there is none.
-    pub(super) fn open(&self, path: &Path) -> io::Result<Note> {
-        // The folder may be one that every user can write to.
-        let mut options = File::options();
-        options.read(true).write(true).create(true).truncate(false).mode(0o600);
-        let file = options.custom_flags(OFlags::NOFOLLOW.bits() as i32).open(path)?;
-        let found = file.metadata()?;
-        if !found.is_file() || found.uid() != geteuid().as_raw() || found.nlink() != 1 {
-            return Err(io::Error::other("it is not a plain file of this user"));
+impl Service {
+    /// Goes on from the run note at `path`, and keeps that for the next start (G22j). It must be outside
+    /// whatever is restored with the directories. It blocks, and changes no note before the ledger serves.
+    pub fn with_run_note(mut self, path: &Path) -> Result<Self, ServiceError> {
+        let file = match NoteFile::open(path) {
+            Ok(file) => file,
+            Err(TryLockError::WouldBlock) => return Err(ServiceError::RunsTwice(path.into())),
+            Err(TryLockError::Error(error)) => {
+                tracing::error!(%error, file = %path.display(), "going on without a run note");
+                return Ok(self);
+            }
+        };
+        let (ledger, mut note) = (&self.ledger, file.note());
+        let written = ledger.tip.borrow().written;
+        if ledger.is_rival_note(&file, &note, self.writer.open_slots()) {
+            tracing::warn!(file = %path.display(), "the run note is of another history");
+            note = Note::default();
+        } else if ledger.disowned_through > Round(0) && note.released > written {
+            let last = Round(note.released.round.0 - u64::from(note.released.offset == 0));
+            if last > ledger.disowned_through {
+                return Err(ServiceError::NotDisowned(last));
+            }
+            note = Note::default();
         }
-        file.try_lock()?;
-        let mut bytes = Vec::new();
-        (&file).take(4096).read_to_end(&mut bytes)?;
-        let note = decode(&mut bytes.into()).unwrap_or_default();
-        *self.0.lock().expect("nothing panics while it is held") =
-            Some((file, path.into(), note.clone()));
-        Ok(note)
-    }
-
-    pub(super) fn update(&self, change: impl FnOnce(&mut Note)) {
-        let mut open = self.0.lock().expect("nothing panics while it is held");
-        let Some((file, path, note)) = &mut *open else { return };
-        change(note);
-        let note = Bytes::from(note.to_bytes());
-        let bytes = [vec![VERSION], crc32fast::hash(&note).to_bytes(), note.to_bytes()].concat();
-        if let Err(error) = file.write_all_at(&bytes, 0) {
-            tracing::error!(%error, file = %path.display(), "going on without a run note");
-            // What it holds would vouch for a directory that is about to be old.
-            _ = fs::remove_file(path);
-            *open = None;
+        self.on_schedule_ms = self.on_schedule_ms.into_iter().chain(note.round_opened_ms()).min();
+        let lacking = kept_of(written.round..note.released.round).filter_map(|it| file.round(it));
+        if !self.writer.resume(&note, lacking.collect())? {
+            ledger.witnesses.resume(&note);
         }
+        ledger.release.set_noted(Some(note.released));
+        self.run_note = Some((file, note));
+        Ok(self)
     }
-}
-
-fn decode(input: &mut Bytes) -> Option<Note> {
-    let (version, checksum) = (u8::read(input).ok()?, u32::read(input).ok()?);
-    let note =
-        Bytes::read(input).ok().filter(|it| (version, checksum) == (VERSION, crc32fast::hash(it)));
-    Note::from_bytes(note?).ok()
 }
 
 impl Ledger {
-    /// Abandoned copies (G22c): whether the note is of a run that these directories are no earlier state of.
-    pub(super) fn disowns_note(&self, note: &Note) -> bool {
-        let first = note.first_round.as_ref().filter(|it| self.tip.borrow().is_final(it.round));
-        self.disowned_through.0 > 0
-            || first.is_some_and(|it| self.rounds.get(it.round).is_ok_and(|own| own.header != *it))
+    /// Abandoned copies (G22c): whether the directories have something else in the place of what is noted.
+    /// Each round names the one before, so the last that can be compared stands for the others.
+    fn is_rival_note(&self, file: &NoteFile, note: &Note, open_slots: &[Transaction]) -> bool {
+        let (written, end) = (self.tip.borrow().written, note.released);
+        let closed = file.round(Round(written.round.min(end.round).0.saturating_sub(1)));
+        let open = file.round(written.round).filter(|_| written.round < end.round);
+        let own_id = Some(end).filter(|&it| it <= written).and_then(|it| self.id_before(it));
+        closed.is_some_and(|it| self.rounds.get(it.header.round).is_ok_and(|own| own != it))
+            || open.is_some_and(|it| {
+                it.header.forced <= written.offset && !is_inbox_of(&it.header, open_slots)
+            })
+            || own_id.zip(note.last_id).is_some_and(|(own, noted)| own != noted)
     }
 
-    /// Notes the wait and the time. It never ends.
-    pub(super) async fn keep_run_note(&self) {
+    fn id_before(&self, end: Position) -> Option<TxId> {
+        self.id_at(Position { offset: end.offset.checked_sub(1)?, ..end }).ok()
+    }
+
+    /// Notes each release, the wait and the time. It never ends.
+    pub(super) async fn keep_run_note(self: &Arc<Self>, mut kept: Option<(NoteFile, Note)>) {
         let (boot, at_start) = (boot(), self.tip.borrow().clone());
-        loop {
-            self.release.note.update(|note| {
-                let (listened, now) = (self.witnesses.listened(), Reading::now());
-                let tip = self.tip.borrow().clone();
-                note.listened_ms = match listened {
-                    _ if tip.wanted.is_some() => Some(0),
-                    listened => listened.map(|it| it.as_millis() as u64),
-                };
-                // It has gone on without whatever the last run had beyond this.
-                if note.listened_ms.is_none() {
-                    note.released = note.released.min(tip.written);
-                    if note.promised > tip.written {
-                        (note.promised, note.promised_id) = Default::default();
-                    }
+        while let Some((file, mut note)) = kept {
+            let (noted, tip) = (note.released, self.tip.borrow().clone());
+            self.note_times(&mut note, &tip, &at_start, &boot);
+            // What a catch-up has been shown may be of an abandoned copy, and must not bind the true one.
+            if tip.is_shown() {
+                note.released = self.release.allowed().min(tip.written).max(noted);
+            }
+            let (ledger, released) = (self.clone(), note.released);
+            let save = move || match ledger.save_note(&file, &mut note, noted) {
+                Ok(()) => Some((file, note)),
+                Err(error) => {
+                    tracing::error!(%error, file = %file.path.display(), "going on without a run note");
+                    // What it holds would vouch for a directory that is about to be old.
+                    _ = fs::remove_file(&file.path);
+                    None
                 }
-                note.has_gone_on = tip.has_gone_on;
-                note.time_ms = tip.is_time_known.then(|| tip.time.carried_to(now));
-                let first = at_start.round().next();
-                if note.first_round.is_none() && tip.is_final(first) && note.released.round > first
-                {
-                    note.first_round = self.rounds.get(first).ok().map(|it| it.header);
-                }
-                note.uptime_ms = now.steady.since(Uptime::default()).as_millis() as u64;
-                if note.boot != boot || tip.open_since != at_start.open_since {
-                    note.opened_ms =
-                        note.uptime_ms.saturating_sub(tip.open_since.elapsed().as_millis() as u64);
-                }
-                note.boot = boot.clone();
-            });
-            sleep(PERIOD).await;
+            };
+            kept = spawn_blocking(save).await.expect("saving does not panic");
+            self.release.set_noted(kept.is_some().then_some(released));
+            let is_due = async {
+                self.release.until_allowed_beyond(released).await;
+                self.tip_when(|tip| tip.written > released).await
+            };
+            if let Ok(Err(_)) = timeout(PERIOD, is_due).await {
+                break;
+            }
         }
+        pending().await
+    }
+
+    fn note_times(&self, note: &mut Note, tip: &Tip, at_start: &Tip, boot: &Bytes) {
+        let now = Reading::now();
+        note.listened_ms = match self.witnesses.listened() {
+            _ if tip.wanted.is_some() => Some(0),
+            listened => listened.map(|it| it.as_millis() as u64),
+        };
+        note.has_gone_on = tip.has_gone_on;
+        note.time_ms = tip.is_time_known.then(|| tip.time.carried_to(now));
+        note.uptime_ms = now.steady.since(Uptime::default()).as_millis() as u64;
+        if note.boot != boot || tip.open_since != at_start.open_since {
+            note.opened_ms =
+                note.uptime_ms.saturating_sub(tip.open_since.elapsed().as_millis() as u64);
+        }
+        note.boot = boot.clone();
+    }
+
+    /// Writes the note, and syncs it if it has come further than was `noted`. It blocks.
+    fn save_note(&self, file: &NoteFile, note: &mut Note, noted: Position) -> io::Result<()> {
+        if note.released == noted {
+            return file.write_note(note);
+        }
+        if note.released.round > noted.round {
+            // Without a round, as on a full disk, an old copy still knows that it lacks it.
+            for round in kept_of(noted.round..note.released.round) {
+                _ = self.rounds.get(round).map(|it| file.write_round(&it));
+            }
+            file.sync()?;
+        }
+        note.last_id = self.id_before(note.released);
+        file.write_note(note).and_then(|()| file.sync())
     }
 }

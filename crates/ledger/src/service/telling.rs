@@ -58,6 +58,7 @@ impl Ledger {
         loop {
             let answerable = async {
                 self.wait_while_provisional().await?;
+                self.until_noted().await?;
                 self.until_released(needed()).await
             };
             self.unless_catching_up(answerable).await?;
@@ -179,7 +180,7 @@ impl Ledger {
         Ok(slots.map(|it| it.iter().fold(parent, |digest, next| chain(&digest, next))))
     }
 
-    fn id_at(&self, slot: Position) -> Result<TxId, Refusal> {
+    pub(super) fn id_at(&self, slot: Position) -> Result<TxId, Refusal> {
         match self.slots.id_at(slot) {
             Some(id) => Ok(id),
             None => Ok(self.rounds.prove(slot.round, slot.offset)?.ok_or(Code::Internal)?.id),

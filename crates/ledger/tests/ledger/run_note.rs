@@ -73,18 +73,57 @@ async fn old_copies_give_no_slot_again_though_no_witness_has_seen_its_receipt() 
 async fn old_copies_that_lack_only_rounds_wait_for_a_quorum_and_no_operator() {
     let mut ledger = noting();
     let (old, [forced]) = (Snapshot::of(&ledger), ledger.transactions());
-    ledger.close().await;
+    let first = ledger.close().await;
     old.put_back(&mut ledger);
     ledger.start().unwrap();
     assert!(timeout(A_WHILE, ledger.force(&forced)).await.is_err());
     call_as_a_quorum(&ledger).await;
-    assert_eq!(ledger.force(&forced).await, Ok(Receipt(at(1, 0))));
+    assert_eq!(ledger.force(&forced).await, Ok(Receipt(at(2, 0))));
+    assert!(ledger.inbox(Round(1)).await == first);
+}
+
+#[tokio::test]
+async fn old_copies_take_rounds_back_from_the_note_once_their_batches_are_posted_again() {
+    let mut ledger = noting();
+    let (old, batch) = (Snapshot::of(&ledger), ledger.fixture.log().append(1, Vec::new()));
+    ledger.post(&[&batch]).await.unwrap();
+    let rounds = [ledger.close().await, ledger.close().await];
+    old.put_back(&mut ledger);
+    ledger.start().unwrap();
+    call_as_a_quorum(&ledger).await;
+    ledger.post(&[&batch]).await.unwrap();
+    eventually("it goes on", async || ledger.metric("catching_up").await == 0).await;
+    assert_eq!(ledger.close().await.round.header.parent, rounds[1].round.header.digest());
+}
+
+#[tokio::test]
+async fn the_note_is_disowned_only_as_far_as_the_operator_says_and_by_a_start_that_serves() {
+    let mut ledger = noting();
+    let (old, [forced]) = (Snapshot::of(&ledger), ledger.transactions());
+    ledger.close().await;
+    assert_eq!(ledger.force(&forced).await, Ok(Receipt(at(2, 0))));
+    old.put_back(&mut ledger);
+    ledger.disowned_through = Round(1);
+    let refusal = ledger.open().err().expect("it has disowned a later receipt");
+    assert!(refusal.to_string().contains("round 2"), "{refusal}");
+    ledger.disowned_through = Round(2);
+    drop(ledger.open().unwrap());
+    ledger.disowned_through = Round(0);
+    ledger.start().unwrap();
+    assert_eq!(ledger.metric("catching_up").await, 1);
+}
+
+#[tokio::test]
+async fn a_second_ledger_with_the_same_note_does_not_start() {
+    let (first, mut second) = (noting(), TestLedger::new());
+    second.stop();
+    let opened = second.open().unwrap().with_run_note(&first.file("run-note"));
+    assert!(opened.err().expect("two ledgers run").to_string().contains("is running"));
 }
 
 /// Only a client has seen the first round, which settles a batch.
 #[tokio::test]
-#[should_panic(expected = "it has signed the round twice")]
-async fn known_issue_with_its_run_note_an_old_copy_signs_a_round_without_slots_twice() {
+async fn with_its_run_note_an_old_copy_signs_a_round_without_slots_twice() {
     let mut ledger = noting();
     let old = Snapshot::of(&ledger);
     ledger.post(&[&ledger.fixture.log().append(1, Vec::new())]).await.unwrap();

@@ -92,8 +92,8 @@ pub(super) struct Process {
     pub(super) earlier: Usage,
     /// Whether its keys were made by this program, and have not run yet.
     pub(super) is_new: bool,
-    /// Replaces the system's temporary directory, so that nothing is left there.
-    pub(super) temp_dir: Option<PathBuf>,
+    /// Where a ledger keeps its run note, so that it leaves nothing elsewhere.
+    pub(super) note_dir: Option<PathBuf>,
 }
 
 struct Running {
@@ -114,7 +114,7 @@ impl Process {
             running: None,
             earlier: Usage::default(),
             is_new: false,
-            temp_dir: None,
+            note_dir: None,
         }
     }
 
@@ -126,7 +126,7 @@ impl Process {
             let mut command = Command::new(&self.command[0]);
             command.args(&self.command[1..]).process_group(self.group);
             command.env(larkspur_member::FIRST_START, std::mem::take(&mut self.is_new).to_string());
-            command.envs(self.temp_dir.iter().map(|dir| ("TMPDIR", dir)));
+            command.envs(self.note_dir.iter().map(|dir| ("LARKSPUR_NOTE_DIR", dir)));
             let child = command.stdin(Stdio::null()).stdout(out?).stderr(err?).spawn();
             let child = child.doing_to("start", Path::new(&self.command[0]))?;
             self.running = Some(Running { child, paused: false, usage: Usage::default() });

@@ -128,7 +128,7 @@ impl Server {
     ) -> Self {
         let name = surroundings.layout.name_of(node);
         let mut process = Process::new(name, command, surroundings.logs, surroundings.group);
-        process.temp_dir = Some(surroundings.layout.dir().to_owned());
+        process.note_dir = Some(surroundings.layout.dir().to_owned());
         Self {
             process,
             disk,

@@ -6,9 +6,7 @@
 use std::{collections::BTreeMap, fmt, time::Instant};
 
 use larkspur_chain::slots::is_inbox_of;
-use larkspur_proof::{
-    Batch, FinalRound, Header, Height, Inbox, Position, Round, Transaction, TxId,
-};
+use larkspur_proof::{Batch, FinalRound, Header, Height, Inbox, Position, Round, Transaction};
 
 use super::{InboxShares, Note, Writer};
 use crate::{
@@ -48,9 +46,10 @@ pub(in crate::service) struct Offer {
 pub(super) struct CatchUp {
     /// The newest that it has been shown, as on disk. Only drafts take the directories past it.
     pub(super) target: Seen,
-    /// It must also come as far as the receipts of the last run (G22j).
-    promised: Position,
-    promised_id: Option<TxId>,
+    /// It must also come as far as the run note says that the ledger has released (G22j).
+    note: Note,
+    /// The note's rounds. Witnesses are heard first, as they may know of a run on another machine.
+    noted_rounds: BTreeMap<Round, FinalRound>,
     /// Whether it has ever come to a stop, after which it takes drafts also before the target.
     pub(super) has_had_lull: bool,
     /// Only a restore feeds it, which compares each batch with the round that settles it (G29).
@@ -63,19 +62,24 @@ pub(super) struct CatchUp {
 impl CatchUp {
     /// It does not end before this position.
     fn end(&self) -> Position {
-        self.target.next_slot().max(self.promised)
+        self.target.next_slot().max(self.note.released)
     }
 
-    /// Whether these give the slot of the last run's last receipt to another transaction.
+    /// Whether these give the last noted slot to another transaction, or are too many for a noted round.
     fn rules_out_slots(&self, slots: &SignedSlots) -> bool {
-        (1..).zip(&slots.transactions).any(|(end, it)| {
-            slots.first.plus(end) == self.promised && self.promised_id != Some(*it.id())
-        })
+        let (Note { released, last_id, .. }, first) = (&self.note, slots.first);
+        let is_rival = |(end, it): (u32, &Transaction)| {
+            first.plus(end) == *released && last_id.is_some_and(|id| id != *it.id())
+        };
+        let closed = self.noted_rounds.get(&first.round);
+        (1..).zip(&slots.transactions).any(is_rival)
+            || closed.is_some_and(|it| it.header.forced < slots.end().offset)
     }
 
-    /// Whether this closes that receipt's round without its slot.
+    /// Whether this closes the round of the last noted slot without it.
     fn rules_out_round(&self, round: &FinalRound) -> bool {
-        round.header.round == self.promised.round && round.header.forced < self.promised.offset
+        let end = self.note.released;
+        round.header.round == end.round && round.header.forced < end.offset
     }
 }
 
@@ -121,17 +125,18 @@ impl Writer {
     }
 
     /// Whether the last run had released more than the directories have. If so, they must catch up.
-    pub(super) fn catch_up_with(&mut self, note: &Note) -> Result<bool, DiskError> {
+    pub(super) fn catch_up_with(&mut self, note: &Note, rounds: Vec<FinalRound>) -> bool {
         let (has, released) = (self.state.next_slot(), note.released);
         if released <= has {
-            return Ok(false);
+            return false;
         }
         tracing::error!(%has, %released, "the directories are an old copy, by the run note: catching up");
         // No target is saved yet, or it would pass to a true directory that comes back beside this one.
         self.disk.is_provisional = false;
         let catch_up = self.catch_up.get_or_insert_default();
-        (catch_up.promised, catch_up.promised_id) = (note.promised, note.promised_id);
-        Ok(true)
+        catch_up.note = note.clone();
+        catch_up.noted_rounds = rounds.into_iter().map(|it| (it.header.round, it)).collect();
+        true
     }
 
     /// Whether `shown` is beyond all that the directories have. If so, they must catch up with it.
@@ -334,8 +339,9 @@ impl Writer {
 
     /// How the open round was closed. If only a draft says so, it comes with the start that signed that.
     fn next_round(&self) -> Option<(FinalRound, Option<u64>)> {
-        let open = self.state.open_round();
-        if let Some(round) = self.catch_up.as_ref()?.rounds.get(&open) {
+        let (catch_up, open) = (self.catch_up.as_ref()?, self.state.open_round());
+        let noted = self.turnout.and(catch_up.noted_rounds.get(&open));
+        if let Some(round) = catch_up.rounds.get(&open).or(noted) {
             return Some((round.clone(), None));
         }
         let draft = self.chosen_draft()?;
