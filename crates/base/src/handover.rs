@@ -1,10 +1,10 @@
 //! Handing closing proofs to a node that cannot ask for them, as all the members that it knows have
-//! left (N12). A closing proof verifies by itself, so anyone may bring one.
+//! left (N12). Retired keys can forge a closing proof, so each must be shown to be settled.
 
 use std::{sync::Arc, time::Duration};
 
 use axum::Router;
-use futures::{FutureExt, future::BoxFuture};
+use futures::{FutureExt, StreamExt, future::BoxFuture};
 use larkspur_api::{
     Code, MAX_CLOSINGS_BYTES, Refusal,
     server::Connection,
@@ -14,43 +14,103 @@ use larkspur_api::{
         handover_server::{Handover, HandoverServer, SERVICE_NAME},
     },
 };
-use larkspur_proof::{ClosingProof, Committees, codec::Codec};
+use larkspur_proof::{
+    ClosingProof, Committees, Error, FinalRound, Header, codec::Codec, codec_of_fields,
+};
 use tokio::time::timeout;
 use tonic::{Request, Response};
 
-use crate::peers::dial;
+use crate::{BaseLedger, peers::dial};
 
 const ANSWER_TIME: Duration = Duration::from_secs(5);
+/// The largest closing proof, and the closing headers of over 1,000 epochs.
+const MAX_REQUEST_BYTES: usize = 2 * MAX_CLOSINGS_BYTES;
 
-/// Gives the node at `url` each closing proof that it lacks.
-pub async fn offer(url: String, known: &Committees) -> Result<(), Refusal> {
+/// The claim that a final round has settled some closing headers.
+#[derive(Clone, Debug)]
+pub struct Settlement {
+    /// The round.
+    pub round: FinalRound,
+    /// The last header that it settles, and then each earlier epoch's closing header, newest first.
+    pub headers: Vec<Header>,
+}
+
+codec_of_fields!(Settlement { round, headers });
+
+impl Settlement {
+    /// `None` unless `last` is the header that `round` settles, and descends from the `known` ones.
+    pub fn of(known: &Committees, round: FinalRound, last: Header) -> Option<Self> {
+        let closings = known.closings_from(0).iter().rev().map(ClosingProof::header);
+        let earlier = closings.filter(|it| it.epoch < last.epoch);
+        let headers = [&last].into_iter().chain(earlier).cloned().collect();
+        Some(Self { round, headers }).filter(Self::is_linked)
+    }
+
+    /// The first epoch whose closing header this does not settle.
+    pub fn open_epoch(&self) -> u64 {
+        self.headers.first().and_then(Header::epoch_of_child).map_or(0, |(epoch, _)| epoch)
+    }
+
+    /// Whether the round names the first header, and each header the next.
+    fn is_linked(&self) -> bool {
+        let openers = self.headers.iter().map(|it| it.opened_by);
+        let named = [self.round.header.settled_digest].into_iter().chain(openers);
+        self.headers.iter().zip(named).all(|(header, digest)| header.digest() == digest)
+    }
+
+    /// The first epoch for which `known` has another closing header.
+    fn first_conflict(&self, known: &Committees) -> Option<u64> {
+        let is_rival = |theirs: &&Header| {
+            let ours = known.closings_from(theirs.epoch).first().map(ClosingProof::header);
+            theirs.closes_epoch()
+                && ours.is_some_and(|it| it.epoch == theirs.epoch && it != *theirs)
+        };
+        self.headers.iter().rfind(is_rival).map(|it| it.epoch)
+    }
+}
+
+/// Gives the node at `url` each settled closing proof that it lacks.
+pub async fn offer(url: String, known: &Committees, settled: &Settlement) -> Result<(), Refusal> {
     let (mut node, mut offered) = (HandoverClient::new(dial(url).await?), None::<&ClosingProof>);
     loop {
         let closing_proof = offered.map(Codec::to_bytes).unwrap_or_default().into();
-        let answer = timeout(ANSWER_TIME, node.offer(OfferRequest { closing_proof })).await;
+        let request = OfferRequest { closing_proof, settlement: settled.to_bytes().into() };
+        let answer = timeout(ANSWER_TIME, node.offer(request)).await;
         let epoch = answer.map_err(|_| Code::Unreachable)??.into_inner().epoch;
         let last = offered.map(|it| it.header().epoch);
         offered = known.closings_from(epoch).first().filter(|it| Some(it.header().epoch) > last);
-        if offered.is_none() {
+        if offered.is_none() || epoch >= settled.open_epoch() {
             return Ok(());
         }
     }
 }
 
-/// Serves `Handover`. `learn` is given only a verified proof that closes the newest `known` epoch.
+/// Serves `Handover`. `learn` is given only a proof that `ledger` has settled, and that `known` lacks.
+/// If it is the rival of a known one, that one is false.
 pub fn router<S: Clone + Send + Sync + 'static, F: Future + Send + 'static>(
+    ledger: Arc<dyn BaseLedger>,
     known: impl Fn() -> Committees + Send + Sync + 'static,
     learn: impl Fn(ClosingProof) -> F + Send + Sync + 'static,
 ) -> Router<S> {
-    let service =
-        Service { known: Arc::new(known), learn: Box::new(move |it| learn(it).map(drop).boxed()) };
-    let service = HandoverServer::new(service).max_decoding_message_size(MAX_CLOSINGS_BYTES);
+    let learn = Box::new(move |it| learn(it).map(drop).boxed());
+    let service = HandoverServer::new(Service { ledger, known: Arc::new(known), learn });
+    let service = service.max_decoding_message_size(MAX_REQUEST_BYTES);
     Router::new().route_service(&format!("/{SERVICE_NAME}/{{method}}"), service)
 }
 
 struct Service {
+    ledger: Arc<dyn BaseLedger>,
     known: Arc<dyn Fn() -> Committees + Send + Sync>,
     learn: Box<dyn Fn(ClosingProof) -> BoxFuture<'static, ()> + Send + Sync>,
+}
+
+impl Service {
+    /// A contract signs nothing, so its round is compared with what this node's own Ethereum node says.
+    async fn require_on_chain(&self, round: &FinalRound) -> Result<(), Refusal> {
+        let found = timeout(ANSWER_TIME, self.ledger.rounds(round.header.round).next()).await;
+        let found = found.ok().flatten().ok_or(Code::CatchingUp)?;
+        Ok((found.round.header == round.header).then_some(()).ok_or(Error::NotOnChain)?)
+    }
 }
 
 #[tonic::async_trait]
@@ -60,17 +120,41 @@ impl Handover for Service {
         request: Request<OfferRequest>,
     ) -> tonic::Result<Response<OfferResponse>> {
         let (connection, known) = (Connection::of(&request)?, self.known.clone());
-        let bytes = request.into_inner().closing_proof;
-        if !bytes.is_empty() {
-            let verify = move || {
-                let (proof, mut known) = (ClosingProof::from_bytes(bytes)?, known());
-                let is_next = proof.header().epoch == known.newest().epoch();
-                Ok((is_next && known.learn(&proof)?).then_some(proof))
-            };
-            if let Some(proof) = connection.work(verify).await? {
-                (self.learn)(proof).await;
+        let verify = move || Ok(verify(request.into_inner(), &known())?);
+        let (settlement, proof) = connection.work(verify).await?;
+        if let Some((settlement, proof)) = settlement.as_ref().zip(proof) {
+            if (self.known)().pinned().file().ledger.contract().is_some() {
+                self.require_on_chain(&settlement.round).await?;
             }
+            (self.learn)(proof).await;
         }
-        Ok(Response::new(OfferResponse { epoch: (self.known)().newest().epoch() }))
+        let known = (self.known)();
+        let conflict = settlement.and_then(|it| it.first_conflict(&known));
+        Ok(Response::new(OfferResponse { epoch: conflict.unwrap_or(known.newest().epoch()) }))
     }
+}
+
+/// Checks all but a contract's round. It gives a proof only if that is news, so that a stranger who
+/// has no keys causes no call to an Ethereum node.
+fn verify(
+    OfferRequest { closing_proof, settlement }: OfferRequest,
+    known: &Committees,
+) -> Result<(Option<Settlement>, Option<ClosingProof>), Error> {
+    let settlement = (!settlement.is_empty()).then(|| Settlement::from_bytes(settlement));
+    let settlement = settlement.transpose()?;
+    if closing_proof.is_empty() || known.rivals().is_some() {
+        return Ok((settlement, None));
+    }
+    let proof = ClosingProof::from_bytes(closing_proof)?;
+    let settles = |it: &Settlement| it.headers.contains(proof.header()) && it.is_linked();
+    let settlement = settlement.filter(settles).ok_or(Error::Mismatch("the settled headers"))?;
+    match settlement.round.verify(known.pinned()) {
+        Ok(()) | Err(Error::NeedsChain) => {}
+        Err(error) => return Err(error),
+    }
+    let is_news = match known.clone().learn(&proof) {
+        Err(Error::RivalClosing { .. }) => true,
+        learnt => learnt?,
+    };
+    Ok((Some(settlement), is_news.then_some(proof)))
 }

@@ -54,7 +54,7 @@ pub fn handover_router<S: Clone + Send + Sync + 'static>(shared: &Shared) -> Rou
         let client = learner.clone();
         async move { client.learn(proof).await }
     };
-    larkspur_base::handover::router(move || known.committees(), learn)
+    larkspur_base::handover::router(shared.ledger.clone(), move || known.committees(), learn)
 }
 
 /// Health checks and metrics, which both ports serve.

@@ -2,6 +2,7 @@
 //! has missed.
 
 mod own_log;
+mod rivals;
 
 use std::{
     convert::Infallible,
@@ -17,6 +18,7 @@ use larkspur_api::{
     tasks::Tasks,
     v1::{ClosingsRequest, epochs_client::EpochsClient},
 };
+use larkspur_base::BaseLedger;
 pub use larkspur_base::peers::dial;
 use larkspur_proof::{ClosingProof, Committee, Committees};
 use larkspur_protocol::Halt;
@@ -48,6 +50,9 @@ pub struct Epochs {
     learning: Mutex<()>,
     /// The last epoch that has closed by the ledger's word.
     suspected: AtomicU64,
+    ledger: Option<Arc<dyn BaseLedger>>,
+    /// The ledger has settled this member's closing header of every earlier epoch.
+    open_epoch: AtomicU64,
 }
 
 impl Epochs {
@@ -55,7 +60,9 @@ impl Epochs {
     pub fn load(pinned: Arc<Committee>, log: Reader) -> Result<Self, larkspur_store::Error> {
         let (mut known, copies) = (Committees::from(pinned), log.closing_proofs()?);
         for copy in &copies {
-            if let Err(error) = known.learn_file(copy.clone()) {
+            if let Err(error) = known.learn_file(copy.clone())
+                && known.rivals().is_none()
+            {
                 tracing::warn!(%error, "a closing proof on the disk is damaged");
             }
         }
@@ -65,10 +72,12 @@ impl Epochs {
             tracing::warn!(epoch = proof.header().epoch, "took a closing proof from the log");
         }
         let whole = known.closing_proofs();
-        if !whole.is_empty() {
+        if !whole.is_empty() && known.rivals().is_none() {
             log.save_closing_proofs(&whole)?;
         }
         Ok(Self {
+            open_epoch: known.pinned().epoch().into(),
+            ledger: None,
             known: watch::Sender::new(Arc::new(known)),
             log,
             learning: Mutex::default(),
@@ -101,6 +110,7 @@ impl Epochs {
     /// returns false for a proof that does not verify.
     pub fn learn(&self, proof: &ClosingProof) -> Result<bool, RunError> {
         let _learning = self.learning.lock();
+        self.require_no_rival()?;
         let mut known = Committees::clone(&self.known());
         match known.learn(proof) {
             Ok(true) => self.log.save_closing_proofs(&known.closing_proofs())?,
@@ -118,7 +128,7 @@ impl Epochs {
     }
 
     /// A sleeper (N12): asks the ledger and one member for closing proofs at the start, and then for
-    /// as long as the log has stood still for `patience`.
+    /// as long as the log has stood still for `patience`, or its own are in doubt.
     pub async fn keep_up(
         self: Arc<Self>,
         ledger_url: String,
@@ -131,9 +141,10 @@ impl Epochs {
         loop {
             let known = self.known();
             let member = known.newest().file().members.choose(&mut rand::rng());
-            for url in member.map(|it| &it.url).into_iter().chain([&ledger_url]) {
-                calls.try_spawn(self.clone().ask(url.clone()));
+            if let Some(member) = member {
+                calls.try_spawn(self.clone().ask(member.url.clone(), None));
             }
+            calls.try_spawn(self.clone().ask(ledger_url.clone(), self.first_in_doubt()));
             reads.try_spawn(self.clone().look_in_log());
             let (mut height, mut since) = (newest(), Instant::now());
             // A plan is submitted only to those that have seats, so a joiner cannot tell when.
@@ -143,7 +154,10 @@ impl Epochs {
             };
             while since.elapsed() < if is_closing() { PATIENCE_WITH_A_PLAN } else { patience } {
                 sleep(WATCH_PERIOD).await;
-                if height != newest() && self.suspected.load(Relaxed) < known.newest().epoch() {
+                if height != newest()
+                    && self.suspected.load(Relaxed) < known.newest().epoch()
+                    && self.first_in_doubt().is_none()
+                {
                     (height, since) = (newest(), Instant::now());
                 }
                 calls.forget_ended();
@@ -168,14 +182,17 @@ impl Epochs {
             .unwrap_or(false)
     }
 
-    async fn ask(self: Arc<Self>, url: String) -> Option<()> {
+    /// Asks for later closing proofs than the member's, and for rivals of those from `in_doubt` on.
+    async fn ask(self: Arc<Self>, url: String, in_doubt: Option<u64>) -> Option<()> {
         let source = dial(url).await.ok()?;
+        let mut after = in_doubt.unwrap_or(self.known().newest().epoch());
+        let learn =
+            if in_doubt.is_some() { Self::learn_from_the_ledger } else { Self::try_to_learn };
         loop {
-            let after = self.known().newest().epoch();
             let (page, epochs) = (closings(source.clone(), after).await.ok()?, self.clone());
-            let learn_all = move || page.iter().all(|proof| epochs.try_to_learn(proof));
-            spawn_blocking(learn_all).await.ok()?;
-            (self.known().newest().epoch() > after).then_some(())?;
+            after = page.last()?.header().epoch + 1;
+            let learn_all = move || page.iter().all(|proof| learn(&epochs, proof));
+            spawn_blocking(learn_all).await.ok()?.then_some(())?;
         }
     }
 }

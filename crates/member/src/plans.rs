@@ -66,14 +66,8 @@ impl Plans {
         let admin =
             OperatorServer::new(Service(self.clone())).max_decoding_message_size(MAX_REQUEST_BYTES);
         let epochs = self.epochs.clone();
-        let (known, learner) = (epochs.clone(), epochs.clone());
-        let learn = move |proof| {
-            let epochs = learner.clone();
-            tokio::task::spawn_blocking(move || epochs.learn(&proof))
-        };
         Routes {
-            public: larkspur_base::handover::router(move || (*known.known()).clone(), learn)
-                .route_service(&path(PlansServer::<Service>::NAME), public),
+            public: axum::Router::new().route_service(&path(PlansServer::<Service>::NAME), public),
             admin: larkspur_api::server::epochs::router(move || epochs.known())
                 .route_service(&path(OperatorServer::<Service>::NAME), admin),
             shutter: None,

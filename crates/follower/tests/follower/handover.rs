@@ -1,8 +1,9 @@
-//! A wiped follower that has been offered a false closing proof, signed with retired keys (N12).
+//! A wiped follower that is shown a false closing proof, signed with retired keys (N12).
 
 use std::time::Duration;
 
-use larkspur_base::handover;
+use larkspur_api::Code;
+use larkspur_base::handover::{self, Settlement};
 use larkspur_follower::{Begin, Role};
 use larkspur_proof::{ClosingProof, Committee, Committees, Height};
 use tokio::{
@@ -11,7 +12,7 @@ use tokio::{
     time::timeout,
 };
 
-use crate::stage::{Chain, Stage};
+use crate::stage::{Chain, Stage, eventually};
 
 /// A follower that has taken the false side. The true one is settled.
 struct Fooled {
@@ -24,14 +25,29 @@ struct Fooled {
     ledger_address: String,
 }
 
-async fn offer(stage: &Stage, url: &str, chain: &Chain) {
+fn known(stage: &Stage, chain: &Chain) -> Committees {
     let mut known = Committees::from(stage.committee.clone());
     known.learn(&ClosingProof::of(&chain.batches[1]).unwrap()).unwrap();
-    crate::stage::eventually("it answers", async || handover::offer(url.into(), &known).await.ok())
+    known
+}
+
+async fn offer(stage: &Stage, url: &str, chain: &Chain) {
+    let (known, round) = (known(stage, chain), stage.ledger.status().await.unwrap().final_round);
+    let settled = Settlement::of(&known, round.unwrap(), chain.log.last.clone()).unwrap();
+    eventually("it answers", async || handover::offer(url.into(), &known, &settled).await.ok())
         .await;
 }
 
+/// Whoever has the retired keys also answers at the retired members' addresses.
 async fn fooled() -> Fooled {
+    let it = wiped().await;
+    it.stage.serve(0..4, &it.forged);
+    it.stage.until_height(Height(3)).await;
+    it
+}
+
+/// The same, before it has been shown either side.
+async fn wiped() -> Fooled {
     let (mut stage, mut settled) = Stage::new().await;
     let relay = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let mut file = stage.committee.file().clone();
@@ -49,8 +65,6 @@ async fn fooled() -> Fooled {
     stage.serve(8..12, forged.add(7..8));
     let (_, handover_url) = stage.serve_settled().await;
     stage.start();
-    offer(&stage, &handover_url, &forged).await;
-    stage.until_height(Height(3)).await;
     Fooled { stage, settled, forged, handover_url, relay, ledger_address }
 }
 
@@ -75,10 +89,36 @@ async fn a_follower_with_a_false_closing_proof_stops_once_it_reaches_the_ledger(
 }
 
 #[tokio::test]
-#[should_panic(expected = "it ignores the true closing proof")]
-async fn known_issue_a_follower_with_a_false_closing_proof_ignores_an_offer_of_the_true_one() {
+async fn a_follower_with_a_false_closing_proof_ignores_an_offer_of_the_true_one() {
     let it = fooled().await;
     offer(&it.stage, &it.handover_url, &it.settled).await;
     let alarm = timeout(Duration::from_secs(5), it.stage.until_alarm("two_headers")).await;
     alarm.expect("it ignores the true closing proof");
+}
+
+#[tokio::test]
+async fn without_the_ledger_a_wiped_follower_takes_only_the_offer_that_is_settled() {
+    let Fooled { stage, settled, forged, handover_url, .. } = &wiped().await;
+    let round = stage.ledger.status().await.unwrap().final_round.unwrap();
+    let mut unsigned = round.clone();
+    unsigned.header.settled_digest = forged.log.last.digest();
+    let known = known(stage, forged);
+    for (round, last, closing) in [
+        (&round, forged, forged),
+        (&round, settled, forged),
+        (&round, settled, settled),
+        (&unsigned, forged, forged),
+    ] {
+        let headers = vec![last.log.last.clone(), closing.batches[1].header().clone()];
+        let claim = Settlement { round: round.clone(), headers };
+        let answer = eventually("it answers", async || {
+            let refusal = handover::offer(handover_url.clone(), &known, &claim).await.err();
+            Some(refusal.map(|it| it.code)).filter(|&it| it != Some(Code::Unreachable))
+        });
+        assert!(answer.await.is_some(), "it takes a false closing proof");
+    }
+    offer(stage, handover_url, settled).await;
+    stage.until_height(Height(3)).await;
+    assert_eq!(stage.hand_in(&settled.confirmed(3)).await.0, 200);
+    assert_eq!(stage.alarms().await, []);
 }

@@ -97,8 +97,7 @@ async fn a_key_command_that_hangs_is_given_up() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "it never learns of the true closing proof")]
-async fn known_issue_a_member_with_a_false_closing_proof_never_asks_for_the_true_one() {
+async fn a_member_with_a_false_closing_proof_never_asks_for_the_true_one() {
     let (fixture, dir) = (Fixture::new(4), TempDir::new().unwrap());
     let member = member(&fixture, &dir).await;
     let [settled, forged] = [4..8, 8..12].map(|members| {

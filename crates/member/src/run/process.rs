@@ -2,6 +2,7 @@
 
 use std::{io, sync::Arc, time::Duration};
 
+use futures::FutureExt;
 use larkspur_archive::Custody;
 use larkspur_base::{Base, Node};
 use larkspur_proof::{Committee, Committees};
@@ -87,7 +88,8 @@ impl Member<'_> {
         let (main, side) = (main.handle(), side.handle());
         let openings = self.openings(&store)?;
         let Store { writer, reader, ids, recovered } = store;
-        let epochs = Arc::new(Epochs::load(pinned.clone(), reader.clone())?);
+        let epochs = Epochs::load(pinned.clone(), reader.clone())?;
+        epochs.require_no_rival()?;
         let mut registry = Registry::default();
         let metrics = Arc::new(Metrics::new(&mut registry));
         registry.register_collector(Box::new(UnmirroredBatches(reader.clone())));
@@ -99,6 +101,10 @@ impl Member<'_> {
         let listed_url = epochs.known().newest().file().ledger.url.clone();
         let ledger_url = config.ledger_url.clone().unwrap_or(listed_url);
         let base = self.connect(side, &ledger_url)?;
+        let (epochs, stop) =
+            (Arc::new(epochs.with_ledger(base.ledger.clone())), &stop.child_token());
+        let (rival, halt) = (epochs.clone().until_rival(), stop.clone());
+        side.spawn(rival.map(move |()| halt.cancel()));
         let listener = main.block_on(TcpListener::bind(config.peer_listen));
         let listener = listener.map_err(|error| RunError::Listen(config.peer_listen, error))?;
         let plans = Arc::new(Plans {
@@ -118,6 +124,8 @@ impl Member<'_> {
             changing: Mutex::default(),
         });
         let shutter = CancellationToken::new();
+        let gateway::Routes { public, admin, .. } = plans.routes();
+        let public = public.merge(crate::handover::router(&epochs, base.ledger.clone()));
         let gateway = Arc::new(Gateway::start(gateway::Context {
             committees: epochs.subscribe(),
             config: (*config).clone(),
@@ -127,7 +135,7 @@ impl Member<'_> {
             submissions: submitter,
             status: status.subscribe(),
             registry,
-            routes: gateway::Routes { shutter: Some(shutter.clone()), ..plans.routes() },
+            routes: gateway::Routes { public, admin, shutter: Some(shutter.clone()) },
         })?);
         side.spawn(reload::apply((*settings).clone(), gateway.reloader()));
         side.spawn(plans.clone().watch());
@@ -149,14 +157,17 @@ impl Member<'_> {
             ids,
             openings,
             base,
-            epochs,
+            epochs: epochs.clone(),
             plans,
             gateway,
             shutter,
             status,
             metrics,
         };
-        process.run(Handover { recovered, submissions, lane: None, is_level: false }, start)
+        let ended =
+            process.run(Handover { recovered, submissions, lane: None, is_level: false }, start);
+        epochs.require_no_rival()?;
+        ended
     }
 
     fn connect(&self, runtime: &Handle, url: &str) -> Result<Base, RunError> {

@@ -1,15 +1,22 @@
 //! Changes of committee, which the contract must follow.
 
+use std::future::{pending, ready};
+
+use larkspur_base::{
+    Backend,
+    handover::{self, Settlement},
+};
 use larkspur_client::{EthereumNode, MemberStatus};
 use larkspur_ethereum::{Error, Ethereum};
 use larkspur_harness::{
     cluster::Options,
     faults::{Action, Target},
 };
-use larkspur_proof::{MemberId, Round, fixtures::Fixture};
+use larkspur_proof::{ClosingProof, Committees, MemberId, Round, RoundHeader, fixtures::Fixture};
+use tokio::{net::TcpListener, sync::watch};
 
 use super::{bare::Bare, on_ethereum};
-use crate::stage::{Stage, larkspur, within};
+use crate::stage::{Stage, larkspur, until, within};
 
 #[tokio::test]
 async fn a_poster_that_is_two_epochs_ahead_of_the_contract_posts_each_closing_header_in_turn() {
@@ -60,4 +67,39 @@ async fn payments_settle_while_members_are_replaced_and_rotate_their_keys() {
     let (code, printed) = larkspur(stage.cluster.layout().dir(), retire).await;
     assert_eq!(code, 0, "{printed:?}");
     stage.finish().await;
+}
+
+#[tokio::test]
+async fn an_offered_closing_proof_is_taken_only_if_the_contract_has_settled_it() {
+    let bare @ Bare { first, node, .. } = &Bare::deploy().await;
+    let [(closing, log), (forged, _)] = [4..8, 8..12].map(|members| {
+        let mut log = first.log();
+        (log.close(1, &first.successor(members, |_| ())), log)
+    });
+    bare.post([closing.clone()], log.history.root()).await;
+    let round = node.newest().await.unwrap().unwrap();
+
+    let (committee, dir) = (&first.committee, tempfile::tempdir().unwrap());
+    let wiped =
+        larkspur_base::Node { committee, dir: dir.path(), url: "http://127.0.0.1:0", member: None };
+    let (pinned, (learn, learnt)) = (committee.clone(), watch::channel(None));
+    let router = handover::router(
+        node.connect(wiped).unwrap().ledger,
+        move || pinned.clone().into(),
+        move |proof| ready(learn.send_replace(Some(proof))),
+    );
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(larkspur_api::server::serve(listener, router, Default::default(), pending()));
+    let offer = async |batch| {
+        let (mut known, proof) =
+            (Committees::from(committee.clone()), ClosingProof::of(batch).unwrap());
+        known.learn(&proof).unwrap();
+        let round = RoundHeader { settled_digest: proof.header().digest(), ..round.clone() };
+        let claim = Settlement::of(&known, round.unsigned(), proof.header().clone()).unwrap();
+        handover::offer(url.clone(), &known, &claim).await
+    };
+    assert!(offer(&forged).await.is_err() && learnt.borrow().is_none(), "it takes a false one");
+    until("it takes the true one", async || offer(&closing).await.is_ok()).await;
+    assert_eq!(*learnt.borrow(), ClosingProof::of(&closing));
 }

@@ -107,7 +107,8 @@ fn standard(server: Server) -> Vec<Attack> {
 fn handover() -> Vec<Attack> {
     let offer = |bytes| {
         let closing_proof = vec![0xff; bytes].into();
-        Request::grpc("/larkspur.v1.Handover/Offer", &v1::OfferRequest { closing_proof })
+        let request = v1::OfferRequest { closing_proof, ..Default::default() };
+        Request::grpc("/larkspur.v1.Handover/Offer", &request)
     };
     vec![
         Attack::new(Kind::Served, "only a question", offer(0)),

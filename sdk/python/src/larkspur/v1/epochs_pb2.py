@@ -24,7 +24,7 @@ _sym_db = _symbol_database.Default()
 
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x18larkspur/v1/epochs.proto\x12\x0blarkspur.v1\" \n\x0f\x43losingsRequest\x12\r\n\x05\x61\x66ter\x18\x01 \x01(\x04\"*\n\x10\x43losingsResponse\x12\x16\n\x0e\x63losing_proofs\x18\x01 \x01(\x0c\"%\n\x0cOfferRequest\x12\x15\n\rclosing_proof\x18\x01 \x01(\x0c\"\x1e\n\rOfferResponse\x12\r\n\x05\x65poch\x18\x01 \x01(\x04\"\x1b\n\x0bPlanRequest\x12\x0c\n\x04plan\x18\x01 \x01(\x0c\"\x13\n\x11\x43heckPlanResponse\"\x14\n\x12SubmitPlanResponse\" \n\x0fPrepareResponse\x12\r\n\x05nonce\x18\x01 \x01(\x0c\x32Q\n\x06\x45pochs\x12G\n\x08\x43losings\x12\x1c.larkspur.v1.ClosingsRequest\x1a\x1d.larkspur.v1.ClosingsResponse2J\n\x08Handover\x12>\n\x05Offer\x12\x19.larkspur.v1.OfferRequest\x1a\x1a.larkspur.v1.OfferResponse2\x8f\x01\n\x05Plans\x12\x41\n\x05\x43heck\x12\x18.larkspur.v1.PlanRequest\x1a\x1e.larkspur.v1.CheckPlanResponse\x12\x43\n\x06Submit\x12\x18.larkspur.v1.PlanRequest\x1a\x1f.larkspur.v1.SubmitPlanResponse2M\n\x08Operator\x12\x41\n\x07Prepare\x12\x18.larkspur.v1.PlanRequest\x1a\x1c.larkspur.v1.PrepareResponseb\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x18larkspur/v1/epochs.proto\x12\x0blarkspur.v1\" \n\x0f\x43losingsRequest\x12\r\n\x05\x61\x66ter\x18\x01 \x01(\x04\"*\n\x10\x43losingsResponse\x12\x16\n\x0e\x63losing_proofs\x18\x01 \x01(\x0c\"9\n\x0cOfferRequest\x12\x15\n\rclosing_proof\x18\x01 \x01(\x0c\x12\x12\n\nsettlement\x18\x02 \x01(\x0c\"\x1e\n\rOfferResponse\x12\r\n\x05\x65poch\x18\x01 \x01(\x04\"\x1b\n\x0bPlanRequest\x12\x0c\n\x04plan\x18\x01 \x01(\x0c\"\x13\n\x11\x43heckPlanResponse\"\x14\n\x12SubmitPlanResponse\" \n\x0fPrepareResponse\x12\r\n\x05nonce\x18\x01 \x01(\x0c\x32Q\n\x06\x45pochs\x12G\n\x08\x43losings\x12\x1c.larkspur.v1.ClosingsRequest\x1a\x1d.larkspur.v1.ClosingsResponse2J\n\x08Handover\x12>\n\x05Offer\x12\x19.larkspur.v1.OfferRequest\x1a\x1a.larkspur.v1.OfferResponse2\x8f\x01\n\x05Plans\x12\x41\n\x05\x43heck\x12\x18.larkspur.v1.PlanRequest\x1a\x1e.larkspur.v1.CheckPlanResponse\x12\x43\n\x06Submit\x12\x18.larkspur.v1.PlanRequest\x1a\x1f.larkspur.v1.SubmitPlanResponse2M\n\x08Operator\x12\x41\n\x07Prepare\x12\x18.larkspur.v1.PlanRequest\x1a\x1c.larkspur.v1.PrepareResponseb\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
@@ -36,23 +36,23 @@ if not _descriptor._USE_C_DESCRIPTORS:
   _globals['_CLOSINGSRESPONSE']._serialized_start=75
   _globals['_CLOSINGSRESPONSE']._serialized_end=117
   _globals['_OFFERREQUEST']._serialized_start=119
-  _globals['_OFFERREQUEST']._serialized_end=156
-  _globals['_OFFERRESPONSE']._serialized_start=158
-  _globals['_OFFERRESPONSE']._serialized_end=188
-  _globals['_PLANREQUEST']._serialized_start=190
-  _globals['_PLANREQUEST']._serialized_end=217
-  _globals['_CHECKPLANRESPONSE']._serialized_start=219
-  _globals['_CHECKPLANRESPONSE']._serialized_end=238
-  _globals['_SUBMITPLANRESPONSE']._serialized_start=240
-  _globals['_SUBMITPLANRESPONSE']._serialized_end=260
-  _globals['_PREPARERESPONSE']._serialized_start=262
-  _globals['_PREPARERESPONSE']._serialized_end=294
-  _globals['_EPOCHS']._serialized_start=296
-  _globals['_EPOCHS']._serialized_end=377
-  _globals['_HANDOVER']._serialized_start=379
-  _globals['_HANDOVER']._serialized_end=453
-  _globals['_PLANS']._serialized_start=456
-  _globals['_PLANS']._serialized_end=599
-  _globals['_OPERATOR']._serialized_start=601
-  _globals['_OPERATOR']._serialized_end=678
+  _globals['_OFFERREQUEST']._serialized_end=176
+  _globals['_OFFERRESPONSE']._serialized_start=178
+  _globals['_OFFERRESPONSE']._serialized_end=208
+  _globals['_PLANREQUEST']._serialized_start=210
+  _globals['_PLANREQUEST']._serialized_end=237
+  _globals['_CHECKPLANRESPONSE']._serialized_start=239
+  _globals['_CHECKPLANRESPONSE']._serialized_end=258
+  _globals['_SUBMITPLANRESPONSE']._serialized_start=260
+  _globals['_SUBMITPLANRESPONSE']._serialized_end=280
+  _globals['_PREPARERESPONSE']._serialized_start=282
+  _globals['_PREPARERESPONSE']._serialized_end=314
+  _globals['_EPOCHS']._serialized_start=316
+  _globals['_EPOCHS']._serialized_end=397
+  _globals['_HANDOVER']._serialized_start=399
+  _globals['_HANDOVER']._serialized_end=473
+  _globals['_PLANS']._serialized_start=476
+  _globals['_PLANS']._serialized_end=619
+  _globals['_OPERATOR']._serialized_start=621
+  _globals['_OPERATOR']._serialized_end=698
 # @@protoc_insertion_point(module_scope)

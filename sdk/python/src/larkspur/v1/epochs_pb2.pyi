@@ -17,10 +17,12 @@ class ClosingsResponse(_message.Message):
     def __init__(self, closing_proofs: _Optional[bytes] = ...) -> None: ...
 
 class OfferRequest(_message.Message):
-    __slots__ = ("closing_proof",)
+    __slots__ = ("closing_proof", "settlement")
     CLOSING_PROOF_FIELD_NUMBER: _ClassVar[int]
+    SETTLEMENT_FIELD_NUMBER: _ClassVar[int]
     closing_proof: bytes
-    def __init__(self, closing_proof: _Optional[bytes] = ...) -> None: ...
+    settlement: bytes
+    def __init__(self, closing_proof: _Optional[bytes] = ..., settlement: _Optional[bytes] = ...) -> None: ...
 
 class OfferResponse(_message.Message):
     __slots__ = ("epoch",)
