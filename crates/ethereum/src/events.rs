@@ -68,7 +68,10 @@ impl Ethereum {
         let mut search = search.lock().await;
         while search.found.len() < count && search.next_block <= last {
             let from = search.next_block;
-            let to = last.min(from.saturating_add(search.page_blocks - 1));
+            // A block that is read again gets its own page, as its events alone may fill an answer.
+            let is_repeated = from == search.found_from && !search.found.is_empty();
+            let to =
+                last.min(from.saturating_add(if is_repeated { 0 } else { search.page_blocks - 1 }));
             match self.logs::<Forced>(round.0, (from, to)).await {
                 // Providers limit both the blocks and the results of a call, each in its own words.
                 Err(error) if to > from && !is_rate_limit(&error) => {

@@ -187,6 +187,20 @@ async fn a_round_is_read_from_a_node_that_silently_cuts_searches_short() {
     assert_eq!(reader.inbox(Round(1)).await.unwrap().unwrap().round.header.forced, 3);
 }
 
+#[tokio::test]
+async fn a_round_is_read_even_if_one_blocks_events_fill_an_answer_that_is_cut_short() {
+    let bare @ Bare { chain, node, .. } = &Bare::with_rounds_of(NonZero::new(250).unwrap()).await;
+    for lifetime_ms in [280_000, 290_000] {
+        within("it has a slot", node.force(living(bare, lifetime_ms))).await.unwrap();
+    }
+    chain.call("evm_increaseTime", json!([300])).await.unwrap();
+    within("their round is final", node.close(Round(1))).await.unwrap();
+    let (_provider, reader) =
+        bare.through(Faults { max_events: Some(1), ..Faults::default() }).await;
+    _ = reader.inbox(Round(1)).await;
+    assert_eq!(reader.inbox(Round(1)).await.unwrap().unwrap().round.header.forced, 2);
+}
+
 /// As a wallet's does, whose calls end sooner than three of Ethereum's blocks.
 #[tokio::test]
 async fn a_fee_rises_across_calls_that_each_make_one_offer() {
