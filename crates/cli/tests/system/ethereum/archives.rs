@@ -5,6 +5,7 @@ use std::{fs, sync::Arc, time::Duration};
 use larkspur_archive::{Archive, Chunk, Object};
 use larkspur_client::{Client, EthereumNode, Key, Options};
 use larkspur_ethereum::Ethereum;
+use larkspur_harness::faults::Action;
 use larkspur_proof::{Inbox, Round, merkle::History};
 use object_store::memory::InMemory;
 use rustix::process::{Pid, Signal, kill_process};
@@ -114,4 +115,31 @@ async fn what_an_archive_acknowledged_and_then_lost_or_changed_under_load_is_wri
     until("the archive is whole again", is_whole).await;
     drop(paying);
     stage.finish().await;
+}
+
+/// A member reads on from the last round that its log has absorbed.
+#[tokio::test]
+async fn members_take_a_round_from_the_archive_if_their_node_has_dropped_its_events() {
+    let mut stage = Stage::start(on_ethereum(1)).await;
+    let (_paying, node) = (stage.till.keep_paying(), Node::of(chain(&stage)).await);
+    settle_a_payment(&stage).await;
+    stage.hit_all(Action::Kill).await;
+    node.stop_finalizing(chain(&stage)).await;
+    for member in stage.everyone().iter() {
+        stage.configure(member, |config| config.ethereum_url = Some(node.url.clone()));
+    }
+    stage.hit_all(Action::Restart).await;
+    let shown = Ethereum::new(&node.url, stage.cluster.committee().clone()).unwrap();
+    let last = shown.newest().await.unwrap().unwrap().round;
+    let archived = stage.cluster.layout().ledger_archive().join(Object::Round(last).to_string());
+    until("the archive has the last absorbed round", async || archived.exists()).await;
+    until("a later round is final", async || final_round(&stage).await > last).await;
+
+    stage.hit_all(Action::Kill).await;
+    let block = node.faults().finalized_block.take().unwrap();
+    node.drop_events_before(block + 1);
+    assert!(shown.inbox(last).await.is_err());
+    stage.hit_all(Action::Restart).await;
+    let absorbed = async || stage.till.confirm(1).await[0].header().round();
+    until("they absorb a later round", async || absorbed().await > last).await;
 }
