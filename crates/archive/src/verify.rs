@@ -53,7 +53,9 @@ impl Archive {
         let mut check = Check::new(archive, found);
         let head = check.note(archive.head().await)?;
         let head_height = head.as_ref().map_or(Height(0), |it| it.certified.header.height);
-        check.last_round = head.as_ref().map_or(Round(0), |it| it.round);
+        // Rounds first, so that a running writer has stored all the chunks that absorb them.
+        check.last_round =
+            archive.last_round(head.as_ref().map_or(Round(0), |it| it.round)).await?;
         let from = from.max(Height(1));
         let (whole_to, end) = match to {
             Some(to) => (head_height, to),
@@ -98,6 +100,12 @@ impl Archive {
         let last = check.report.last.as_ref().filter(|it| it.height.next() == next.first());
         if to.is_none() && last.is_some_and(|it| it.round() < check.last_round) {
             check.fault(Fault::Missing.of(Object::Headers(next)));
+        }
+        // Rounds may lag, but only a head that reaches `to` tells that from a copy that was cut short.
+        let may_be_cut = to > Some(head_height) && check.report.faults == 0;
+        let absorbed = check.report.last.as_ref().filter(|_| may_be_cut).map(Header::round);
+        if let Some(round) = check.unwritten.filter(|&it| Some(it) <= absorbed) {
+            check.fault(Fault::Missing.of(Object::Round(round)));
         }
         Ok(check.report)
     }
@@ -146,6 +154,8 @@ struct Check<'a, F> {
     last_round: Round,
     /// The round to read next. It is `None` before the first batch, and after the archive's last round.
     next_round: Option<Round>,
+    /// The round after the archive's last, once that has been looked for.
+    unwritten: Option<Round>,
     /// The newest round that verified.
     round: Option<SettlingRound>,
     /// The digests of the rounds that have been read, until the log absorbs them.
@@ -155,14 +165,13 @@ struct Check<'a, F> {
 impl<'a, F: FnMut(&Error)> Check<'a, F> {
     fn new(archive: &'a Archive, found: F) -> Self {
         let (report, chain, last_round, next_round, round, unabsorbed) = Default::default();
-        Self { archive, found, report, chain, last_round, next_round, round, unabsorbed }
+        let unwritten = None;
+        Self { archive, found, report, chain, last_round, next_round, unwritten, round, unabsorbed }
     }
 
     /// Looks beyond the head, which may be old. Returns the height up to which no chunk can be on its
     /// way any more (X1), and the last height that the archive has.
     async fn find_end(&mut self, head: Height) -> Result<(Height, Height), Error> {
-        // Rounds first, so that a running writer has stored all the chunks that absorb them.
-        self.last_round = self.archive.last_round(self.last_round).await?;
         let found = self.archive.search(head.0 / Chunk::LEN, |it| Object::Headers(Chunk(it)));
         let mut end = found.await?.map_or(head, |it| Chunk(it).last());
         let (archive, next) = (self.archive, end.0 / Chunk::LEN);
@@ -239,6 +248,7 @@ impl<'a, F: FnMut(&Error)> Check<'a, F> {
         let Some(number) = self.next_round.take() else { return Ok(false) };
         let read = self.archive.round(number).await;
         if number > self.last_round && matches!(read, Err(Error { fault: Fault::Missing, .. })) {
+            self.unwritten = Some(number);
             return Ok(false);
         }
         let Some(round) = self.note(read)? else {

@@ -201,3 +201,18 @@ async fn a_bad_sector_is_reported_as_damage_and_repaired() {
         assert_eq!(stage.faults().await, []);
     }
 }
+
+#[tokio::test]
+async fn an_old_head_hides_no_missing_round_of_a_given_range() {
+    let stage = Stage::with(&Chain::of(256)).await;
+    let old = Stage::with(&Chain::of(32)).await.store.peek(Object::Head).await;
+    stage.store.poke(Object::Head, old).await;
+    for cut in (9..=12).rev().map(|it| Object::Round(Round(it))) {
+        stage.store.poke(cut, None).await;
+        assert_eq!(stage.verify(1, Some(256)).await.1, [(cut, "missing")]);
+    }
+    assert_eq!(stage.verify(1, Some(180)).await.1, []);
+    let settling = Object::Round(Round(5));
+    stage.store.poke(settling, None).await;
+    assert_eq!(stage.verify(1, Some(100)).await.1, [(settling, "missing")]);
+}
