@@ -1,5 +1,5 @@
 use std::{
-    path::PathBuf,
+    path::{Path, PathBuf},
     sync::Arc,
     time::{Duration, Instant, UNIX_EPOCH},
 };
@@ -154,9 +154,17 @@ pub async fn open_for_follower(
     url: Option<String>,
     access: Access,
     committee: &Arc<Committee>,
+    data: &Path,
 ) -> Result<Option<Archive>> {
     let Some(url) = url else { return Ok(None) };
-    let archive = open(&url, access, committee.clone().into())?;
+    let archive = match open(&url, access, committee.clone().into()) {
+        // Only at a first start is a directory that cannot be used likely to be a mistyped one.
+        Err(_) if data.join("log").exists() && directory(Some(&url)).is_some() => {
+            tracing::warn!(archive = url, "cannot use this directory, and goes on until it can");
+            open(&url, Access::Await, committee.clone().into())?
+        }
+        opened => opened?,
+    };
     match tokio::time::timeout(std::time::Duration::from_secs(5), archive.head()).await {
         Ok(Err(error @ larkspur_archive::Error { fault: Fault::Foreign(_), .. })) => {
             Err(anyhow!("the archive's {error}")).advise(

@@ -71,7 +71,7 @@ pub struct Args {
     /// Catch up from this archive before reading any member or source. It is named as --archive is
     // Gains a history that no member or ledger has to serve. Off because it needs somebody's
     // archive. Turn it on for a new follower of an old network (journal 650).
-    #[arg(long, value_name = "URL", conflicts_with_all = ["settled_only", "skip_history"])]
+    #[arg(long, value_name = "URL", conflicts_with = "settled_only")]
     read_archive: Option<String>,
     /// The most feeds to serve at once
     #[arg(long, value_name = "N", default_value_t = Config::MAX_FEEDS)]
@@ -119,9 +119,10 @@ pub async fn run(args: Args, output: Output) -> Result {
     let committee = args.committee.load()?;
     let node = args.node.require(&committee)?;
     let archive_directory = archive::directory(args.archive.as_deref());
-    let archive = archive::open_for_follower(args.archive, Access::Write, &committee).await?;
+    let archive =
+        archive::open_for_follower(args.archive, Access::Write, &committee, &args.data).await?;
     let read_archive =
-        archive::open_for_follower(args.read_archive, Access::Read, &committee).await?;
+        archive::open_for_follower(args.read_archive, Access::Read, &committee, &args.data).await?;
     let config = Config {
         archive,
         archive_directory,

@@ -220,6 +220,41 @@ async fn a_directory_whose_volume_is_not_mounted_is_not_made_anew() {
 }
 
 #[tokio::test]
+async fn a_new_follower_serves_an_archive_whose_first_chunk_has_been_deleted() {
+    let (dir, (cluster, _load)) = (tempfile::tempdir().unwrap(), busy_cluster().await);
+    let committee = &cluster.layout().committee();
+    let place = Place { url: format!("{}/archive", dir.path().display()), variables: Vec::new() };
+    let mut writer = place.follower(committee, &dir.path().join("writer")).spawn().unwrap();
+    let mut height = 0;
+    while place.verify(committee, "").await.1.last().and_then(|it| it["settled_height"].as_u64())
+        <= Some(64)
+    {
+        height = place.until_valid_beyond(committee, height, &mut writer).await;
+    }
+    writer.kill().await.unwrap();
+    place.store().delete(&Object::Batches(Chunk(0)).path()).await.unwrap();
+
+    let flags = "follower --listen 127.0.0.1:0 --ledger-listen 127.0.0.1:0 --max-connections 99 \
+                 --skip-history --read-archive";
+    let mut reader = place.command(committee, flags);
+    reader.arg("--data").arg(dir.path().join("reader")).stdout(Stdio::piped());
+    let mut reader = reader.spawn().unwrap();
+    let line = BufReader::new(reader.stdout.as_mut().unwrap()).lines().next_line().await.unwrap();
+    let urls: Value = serde_json::from_str(&line.expect("it starts")).unwrap();
+    let mut client = larkspur_api::ledger_client(urls["ledger_url"].as_str().unwrap()).unwrap();
+    let mut read = async || {
+        let request = larkspur_api::v1::ReadRequest { from_height: 33, count: 1 };
+        client.read(request).await.ok()?.into_inner().message().await.ok()?
+    };
+    let served = async {
+        while read().await.is_none() {
+            sleep(Duration::from_millis(200)).await;
+        }
+    };
+    timeout(Duration::from_secs(120), served).await.expect("it serves a batch that it skipped");
+}
+
+#[tokio::test]
 async fn a_follower_that_nobody_gives_its_next_batch_says_so() {
     let dir = tempfile::tempdir().unwrap();
     let committee = write_committee(dir.path(), &Fixture::new(4).committee);
@@ -227,6 +262,33 @@ async fn a_follower_that_nobody_gives_its_next_batch_says_so() {
     let mut follower = place.follower(&committee, &dir.path().join("data"));
     let mut follower = follower.stderr(Stdio::piped()).spawn().unwrap();
     until_logged(&mut follower, "the log stands still").await;
+}
+
+#[tokio::test]
+async fn only_a_first_start_fails_for_an_archives_directory_that_cannot_be_used() {
+    for (node, flag) in
+        [("follower", "archive"), ("follower", "read-archive"), ("watch", "archive")]
+    {
+        let dir = tempfile::tempdir().unwrap();
+        let (committee, volume) =
+            (write_committee(dir.path(), &Fixture::new(4).committee), dir.path().join("volume"));
+        let place = Place { url: format!("{}/archive", volume.display()), variables: Vec::new() };
+        let command = |data| {
+            let mut command =
+                place.command(&committee, &format!("{node} --listen 127.0.0.1:0 --{flag}"));
+            command.arg("--data").arg(dir.path().join(data)).stderr(Stdio::piped());
+            command
+        };
+        fs::create_dir_all(&place.url).unwrap();
+        let mut first = command("old").spawn().unwrap();
+        until_logged(&mut first, "serving").await;
+        first.kill().await.unwrap();
+
+        fs::remove_dir_all(&volume).and_then(|()| fs::write(&volume, "")).unwrap();
+        let (code, error) = failure(command("new")).await;
+        assert!(code == 1 && error.contains("cannot use the directory"), "{error}");
+        until_logged(&mut command("old").spawn().unwrap(), "serving").await;
+    }
 }
 
 #[tokio::test]
