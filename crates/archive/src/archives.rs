@@ -1,14 +1,14 @@
 //! A node's archives together. Any of them may be down, behind or wrong.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use futures::{StreamExt, TryStreamExt, stream, stream::BoxStream};
+use futures::{StreamExt, TryStreamExt, future::try_join_all, stream, stream::BoxStream};
 use larkspur_api::{Code, Refusal};
 use larkspur_base::{
     Batches,
     fetch::{AnyOf, Fetcher},
 };
-use larkspur_proof::{Batch, CertifiedHeader, Digest, Header, Height};
+use larkspur_proof::{Batch, CertifiedHeader, Digest, Header, Height, Round};
 use tokio::{sync::Semaphore, time::timeout};
 
 use crate::{Archive, Chunk, Error, Fault, Object, SettlingRound, error::About};
@@ -76,7 +76,8 @@ impl Archives {
             Err(refusals) => {
                 tracing::debug!(%refusals, "no archive gives an object");
                 let is_down = refusals.0.iter().any(|it| it.1.code == Code::Unreachable);
-                Err(if is_down { outage() } else { Code::Internal.into() })
+                let cold = refusals.0.into_iter().map(|it| it.1).find(Self::is_cold);
+                Err(if is_down { outage() } else { cold.unwrap_or(Code::Internal.into()) })
             }
         }
     }
@@ -85,6 +86,19 @@ impl Archives {
     /// them up, so an outage of an archive becomes `unreachable`.
     pub fn refusal_for_a_node(refusal: Refusal) -> Refusal {
         if refusal == outage() { Refusal { code: Code::Unreachable, ..refusal } } else { refusal }
+    }
+
+    /// Whether a refusal, of this node or another, says that an archive has the object in cold storage.
+    pub fn is_cold(refusal: &Refusal) -> bool {
+        refusal.code == Code::Internal && refusal.message.ends_with(&Fault::Cold.to_string())
+    }
+
+    /// The rounds that any of them has, among those that share a directory with `near`. Without `near`,
+    /// a round for each directory. It fails unless all answer, as a caller takes the rest for pruned.
+    pub async fn list_rounds(&self, near: Option<Round>) -> Result<BTreeSet<Round>, Refusal> {
+        let _turn = timeout(TIMEOUT, self.turns.acquire()).await.map_err(|_| Code::Overloaded)?;
+        let lists = try_join_all(Vec::from_iter(self.all.iter().map(|it| it.list_rounds(near))));
+        Ok(timeout(TIMEOUT, lists).await.map_err(|_| outage())??.into_iter().flatten().collect())
     }
 
     /// [`Self::read`]s the batch at `height` whose header has this digest.
@@ -131,23 +145,20 @@ fn outage() -> Refusal {
     Refusal::new(Code::Internal, "an archive that may have it cannot be reached")
 }
 
-/// An archive without a head may be a volume that is not mounted, so it cannot say `pruned`.
 async fn answer<T>(
     archive: Archive,
     read: impl Future<Output = Result<T, Error>>,
 ) -> Result<T, Refusal> {
-    match read.await {
-        Ok(found) => Ok(found),
-        Err(Error { fault: Fault::Missing, .. }) => {
-            let has_head = archive.has(Object::Head).await.map_err(Error::of_source)?;
-            Err(if has_head { Code::Pruned } else { Code::NotFound }.into())
-        }
-        Err(error @ Error { fault: Fault::Unavailable(_), .. }) => Err(error.of_source()),
-        Err(error) => {
-            tracing::warn!(%error, "cannot read an object for a client");
-            Err(error.into())
-        }
+    let error = match read.await {
+        Ok(found) => return Ok(found),
+        Err(error) => archive.unless_absent(error).await,
+    };
+    match error.fault {
+        Fault::Missing => return Err(Code::Pruned.into()),
+        Fault::Unavailable(_) => {}
+        _ => tracing::warn!(%error, "cannot read an object for a client"),
     }
+    Err(error.of_source())
 }
 
 impl Error {

@@ -76,6 +76,9 @@ impl From<object_store::Error> for Fault {
         match error {
             object_store::Error::NotFound { .. } if is_about_the_object(&error) => Self::Missing,
             error if has_s3_code(&error, "InvalidObjectState") => Self::Cold,
+            // The library lets no other store make S3's errors.
+            #[cfg(feature = "fixtures")]
+            error if matches!(cause(&error), Some(Self::Cold)) => Self::Cold,
             error => Self::Unavailable(error.into()),
         }
     }

@@ -14,7 +14,7 @@ use object_store::{
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
-use crate::{Archive, Chunk, Object, layout::Row};
+use crate::{Archive, Chunk, Fault, Object, layout::Row};
 
 /// Fills `headers/` with `count` copies of `like`, each with its own height, and returns their digests.
 /// That is much faster than certifying a log.
@@ -66,6 +66,7 @@ pub struct FaultyStore {
     behaviour: Mutex<Behaviour>,
     unreadable: Mutex<Option<Path>>,
     withheld: Mutex<Option<Path>>,
+    cold: Mutex<Option<Path>>,
     hanging: Mutex<Option<(Path, oneshot::Sender<()>)>>,
 }
 
@@ -85,9 +86,14 @@ impl FaultyStore {
         *self.unreadable.lock() = Some(object.path());
     }
 
-    /// Refuses every read of an object, as for one in cold storage.
+    /// Refuses every read of an object.
     pub fn withhold(&self, object: Object) {
         *self.withheld.lock() = Some(object.path());
+    }
+
+    /// Puts an object in cold storage, and thaws any other.
+    pub fn freeze(&self, object: Option<Object>) {
+        *self.cold.lock() = object.map(Object::path);
     }
 
     /// Waits for the next read of an object, which never ends.
@@ -144,7 +150,7 @@ impl ObjectStore for FaultyStore {
         match self.admit(true)? {
             Behaviour::Forgets => InMemory::new().put_opts(at, data, options).await,
             Behaviour::Overwrites => self.inner.put(at, data).await,
-            Behaviour::Garbles => {
+            Behaviour::Garbles if data.content_length() > 0 => {
                 let mut bytes = Vec::from(Bytes::from(data));
                 let middle = bytes.len() / 2;
                 bytes[middle] ^= 1;
@@ -163,6 +169,9 @@ impl ObjectStore for FaultyStore {
         if self.withheld.lock().as_ref() == Some(at) {
             return Err(Error::Generic { store: "test", source: "it is withheld".into() });
         }
+        if !options.head && self.cold.lock().as_ref() == Some(at) {
+            return Err(Error::Generic { store: "test", source: Fault::Cold.into() });
+        }
         if self.hanging.lock().take_if(|it| it.0 == *at).is_some() {
             return std::future::pending().await;
         }
@@ -173,6 +182,11 @@ impl ObjectStore for FaultyStore {
             found.payload = object_store::GetResultPayload::Stream(Box::pin(failed));
         }
         Ok(found)
+    }
+
+    async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {
+        self.admit(false)?;
+        self.inner.list_with_delimiter(prefix).await
     }
 
     // The archive makes none of these requests.
@@ -193,10 +207,6 @@ impl ObjectStore for FaultyStore {
     }
 
     fn list(&self, _: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
-        unreachable!()
-    }
-
-    async fn list_with_delimiter(&self, _: Option<&Path>) -> Result<ListResult> {
         unreachable!()
     }
 

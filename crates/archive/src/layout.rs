@@ -85,6 +85,13 @@ impl Object {
         self.to_string().into()
     }
 
+    /// The round that has this path, or that would come first in the directory with this path.
+    pub(crate) fn round_at(path: &Path) -> Option<Round> {
+        let mut numbers = path.as_ref().strip_prefix("rounds/")?.split('/').map(str::parse::<u64>);
+        let first = numbers.next()?.ok()?.checked_mul(OBJECTS_PER_DIRECTORY)?;
+        first.checked_add(numbers.next().unwrap_or(Ok(0)).ok()?).map(Round)
+    }
+
     fn letters(self) -> &'static [u8; 4] {
         match self {
             Self::Batches(_) => b"LKAB",

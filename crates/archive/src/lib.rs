@@ -12,6 +12,7 @@ mod error;
 pub mod fixtures;
 mod layout;
 mod location;
+mod presence;
 mod pruning;
 mod read;
 mod verify;

@@ -62,6 +62,15 @@ impl Archive {
         Ok(self.search(known.next().0, |it| Object::Round(Round(it))).await?.map_or(known, Round))
     }
 
+    /// One archive's part of [`crate::Archives::list_rounds`].
+    pub(crate) async fn list_rounds(&self, near: Option<Round>) -> Result<Vec<Round>, Error> {
+        let object = Object::Round(near.unwrap_or_default());
+        let directory = object.path().parts().take(if near.is_some() { 2 } else { 1 }).collect();
+        let listed = self.store.list_with_delimiter(Some(&directory)).await.about(object)?;
+        let paths = listed.objects.iter().map(|it| &it.location).chain(&listed.common_prefixes);
+        Ok(paths.filter_map(Object::round_at).collect())
+    }
+
     /// The highest number from `from` on whose object it finds. It probes at doubling distances, and
     /// goes on from the furthest hit, so a gap does not end the search.
     pub(crate) async fn search(

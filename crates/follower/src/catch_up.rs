@@ -138,16 +138,17 @@ async fn is_supplied(shared: &Shared, archive: &Archive, chunk: Chunk) -> Option
         // A store that is down has lost nothing.
         archive.has(Object::Head).await.ok()?;
         // That follower may be this one, which would then wait for itself.
-        if failure.is_lasting || failure.awaits_follower {
+        if (failure.is_lasting || failure.awaits_follower) && !failure.awaits_thaw {
             tracing::warn!(%failure, "the log begins after a chunk that the archive has lost");
             return Some(false);
         }
         if Instant::now() >= next_warning {
             next_warning = Instant::now() + WARNING_PAUSE;
-            tracing::warn!(
-                %failure,
-                "the log cannot begin until the ledger and the sources answer, unless it skips history"
-            );
+            let until = match failure.awaits_thaw {
+                true => "that height is brought back from cold storage",
+                false => "the ledger and the sources answer",
+            };
+            tracing::warn!(%failure, "the log cannot begin until {until}, unless it skips history");
         }
         sleep(shared.config.poll_interval).await;
     }

@@ -140,6 +140,12 @@ impl ObjectStore for Guarded {
         Ok(GetResult { payload, meta, range, attributes, extensions })
     }
 
+    async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {
+        let (inner, prefix) = (self.inner.clone(), prefix.cloned());
+        let list = self.run(async move { inner.list_with_delimiter(prefix.as_ref()).await });
+        timeout(REQUEST_TIMEOUT, list).await.map_err(|_| timed_out(REQUEST_TIMEOUT))?
+    }
+
     // A shared archive gets none of the other requests.
 
     async fn put_multipart_opts(
@@ -159,10 +165,6 @@ impl ObjectStore for Guarded {
 
     fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
         self.inner.list(prefix)
-    }
-
-    async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {
-        self.inner.list_with_delimiter(prefix).await
     }
 
     async fn copy_opts(&self, from: &Path, to: &Path, options: CopyOptions) -> Result<()> {

@@ -1,4 +1,4 @@
-//! Open bugs of reading from several archives. `docs/known-issues.md` describes each.
+//! Reading from several archives.
 
 use std::{sync::Arc, time::Duration};
 
@@ -29,8 +29,7 @@ async fn an_archive_that_hangs_does_not_hide_the_next() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "a new archive counts as broken")]
-async fn known_issue_a_read_of_what_an_archive_without_a_head_lacks_says_internal() {
+async fn a_read_of_what_an_archive_without_a_head_lacks_says_internal() {
     let chain = Chain::of(64);
     let archive = Stage::empty(&chain).archive;
     archive.write_chunk(&chain.chunk(0)).await.unwrap();

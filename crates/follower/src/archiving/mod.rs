@@ -185,6 +185,7 @@ impl Archiver {
     }
 
     async fn run(&self) -> Infallible {
+        self.until_done(|| async { Ok(self.archive().mark_present().await?) }).await;
         let head = self.until_done(|| self.read_head()).await;
         let (newest, round) = head.map_or((None, Round(0)), |it| (Some(it.certified), it.round));
         self.archiving.progress.send_replace(Progress { newest, backfill: None, round });

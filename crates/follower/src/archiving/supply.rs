@@ -12,6 +12,7 @@ use larkspur_api::{
     Code, Refusal,
     v1::{HeaderRequest, forensics_client::ForensicsClient},
 };
+use larkspur_archive::Archives;
 use larkspur_base::{
     Batches,
     fetch::{Refusals, Run},
@@ -28,7 +29,8 @@ const BATCH_TIMEOUT: Duration = Duration::from_secs(30);
 const HEADER_TIMEOUT: Duration = Duration::from_secs(5);
 
 const LEDGER: &str = "the ledger";
-const ARCHIVES: [&str; 2] = ["--archive", "--read-archive"];
+const OWN_ARCHIVE: &str = "--archive";
+const OTHER_ARCHIVE: &str = "--read-archive";
 
 /// Nobody gave a batch.
 #[derive(Debug, thiserror::Error)]
@@ -40,6 +42,8 @@ pub struct Unsupplied {
     pub is_lasting: bool,
     /// The same, but a follower is in the ledger's place, and said that it is behind.
     pub awaits_follower: bool,
+    /// The follower's own archive has lost it, and the ledger's or the other has it in cold storage.
+    pub awaits_thaw: bool,
 }
 
 impl Unsupplied {
@@ -50,13 +54,15 @@ impl Unsupplied {
         let urls = &shared.sources.read().urls;
         let pruned = urls.iter().filter(|url| said(url, &[Code::Pruned])).count();
         let is_gone = (urls.is_empty() || pruned * 2 > urls.len())
-            && !ARCHIVES.iter().any(|name| said(name, &[Code::Unreachable]));
+            && ![OWN_ARCHIVE, OTHER_ARCHIVE].iter().any(|name| said(name, &[Code::Unreachable]));
         let is_lasting =
             is_gone && said(LEDGER, &[Code::Pruned, Code::NotFound, Code::Internal, Code::BadData]);
         let awaits_follower = is_gone
             && shared.config.committee.file().ledger.contract().is_some()
             && said(LEDGER, &[Code::CatchingUp, Code::Stalled]);
-        Self { height, refusals, is_lasting, awaits_follower }
+        let is_cold = |name| refusals.0.iter().any(|it| it.0 == name && Archives::is_cold(&it.1));
+        let awaits_thaw = !is_cold(OWN_ARCHIVE) && (is_cold(LEDGER) || is_cold(OTHER_ARCHIVE));
+        Self { height, refusals, is_lasting, awaits_follower, awaits_thaw }
     }
 }
 
@@ -149,9 +155,16 @@ fn runs(shared: &Shared, from: Height, count: u32) -> Vec<(String, Run)> {
     let mut runs = vec![(LEDGER.to_owned(), verified(shared.batches.read(from, count)))];
     runs.extend(upstream.into_iter().map(of_peer));
     // Damage to one batch of its own archive's chunk leaves the others readable.
-    for (name, archive) in ARCHIVES.into_iter().zip([&config.archive, &config.read_archive]) {
-        let run = archive.as_ref().map(|it| catch_up::archived(shared, it, from, count));
-        runs.extend(run.map(|run| (name.to_owned(), run)));
+    if let Some(own) = &config.archive {
+        runs.push((OWN_ARCHIVE.to_owned(), catch_up::archived(shared, own, from, count)));
+    }
+    if let Some(other) = config.read_archive.clone() {
+        let run = other.batches(from, count).or_else(move |error| {
+            let other = other.clone();
+            async move { Err(other.unless_absent(error).await.of_source()) }
+        });
+        let run = catch_up::verified(shared, run.boxed(), config.read_archive.clone());
+        runs.push((OTHER_ARCHIVE.to_owned(), run));
     }
     runs.extend(others.into_iter().map(of_peer));
     runs

@@ -2,14 +2,13 @@
 
 use std::{fs, io::ErrorKind, path, path::Path};
 
+use larkspur_archive::Archive;
 use larkspur_proof::Height;
 use tokio::time::sleep;
 
 use super::{Archiver, Failure, supply};
 use crate::{error::Error, files, shared::Shared};
 
-/// An empty file in the archive's directory.
-const MARKER: &str = "mounted";
 /// A file in the follower's own directory, with the path of the marker that it has made.
 const RECORD: &str = "archive-marker";
 
@@ -32,7 +31,7 @@ impl Archiver {
                 if self.archiving.had_log { Some(false) } else { self.has_first_batch().await };
             match is_new {
                 Some(true) => may_be_empty = true,
-                Some(false) => return Err(Failure::Unmounted(directory.join(MARKER))),
+                Some(false) => return Err(Failure::Unmounted(directory.join(Archive::MARKER))),
                 None => sleep(self.shared.config.poll_interval).await,
             }
         }
@@ -62,7 +61,7 @@ impl Archiver {
 fn mark(directory: &Path, data: &Path, may_be_empty: bool) -> Result<bool, Failure> {
     let failed = |error| Error::File(directory.into(), error);
     let (marker, record) =
-        (path::absolute(directory.join(MARKER)).map_err(failed)?, data.join(RECORD));
+        (path::absolute(directory.join(Archive::MARKER)).map_err(failed)?, data.join(RECORD));
     let is_marked = marker.try_exists().map_err(failed)?;
     let name = marker.as_os_str().as_encoded_bytes();
     match fs::read(&record) {
@@ -73,7 +72,7 @@ fn mark(directory: &Path, data: &Path, may_be_empty: bool) -> Result<bool, Failu
             || is_marked
             || directory.join("headers").try_exists().map_err(failed)? =>
         {
-            files::write(directory, MARKER, b"")?;
+            files::write(directory, Archive::MARKER, b"")?;
             files::write(data, RECORD, name)?;
             Ok(true)
         }

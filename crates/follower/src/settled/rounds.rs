@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use super::{
     first_where,
     rebuild::Rebuilder,
-    search::{Found, first_around_gaps, gave_up},
+    search::{Found, first_among, first_around_gaps, gave_up},
     unless_pruned,
 };
 use crate::error::Error;
@@ -128,9 +128,10 @@ impl Rounds {
         {
             let holds = |number| async move { self.header(Round(number)).await.map(settles) };
             let Found { first, gap } = first_around_gaps(1..number.0, 1, holds).await;
-            // An archive that is still being filled lacks hundreds of rounds, and is not broken.
-            unless_pruned(gap.filter(|it| *it != gave_up()).map_or(Ok(()), Err))?;
-            number = Round(first);
+            number = match gap {
+                Some(gap) if gap == gave_up() => self.first_listed(height, Round(first)).await?,
+                gap => unless_pruned(gap.map_or(Ok(()), Err)).map(|_| Round(first))?,
+            };
         }
         let own = self.get(number).await?;
         if own.round.digest_at(height).is_some() {
@@ -147,6 +148,25 @@ impl Rounds {
             }
             _ => Ok(own),
         }
+    }
+
+    /// The first round that settles `height`, as `last` does, among those that the archives list. It
+    /// finds the directory first, so that it lists only a few.
+    async fn first_listed(&self, height: Height, last: Round) -> Result<Round, Refusal> {
+        let list = |near| async move {
+            Ok::<_, Refusal>(Vec::from_iter(
+                self.archives.list_rounds(near).await?.range(..last).copied(),
+            ))
+        };
+        let first_near = |near| async move {
+            let settles = |round| async move {
+                Ok((self.header(round).await?.settled_height >= height).then_some(round))
+            };
+            first_among(&list(Some(near)).await?, settles).await
+        };
+        Ok(unless_pruned(first_among(&list(None).await?, first_near).await)?
+            .flatten()
+            .unwrap_or(last))
     }
 
     /// For a round of an archive that settles `height`, and too many other headers to list them.
@@ -225,7 +245,10 @@ impl<T: Clone, const N: usize> Cache<T, N> {
 
 #[cfg(test)]
 mod tests {
-    use larkspur_archive::fixtures::{FaultyStore, write_uncertified_headers};
+    use larkspur_archive::{
+        Access, Location,
+        fixtures::{FaultyStore, write_uncertified_headers},
+    };
     use larkspur_proof::{Digest, fixtures::Fixture, merkle::History};
 
     use super::*;
@@ -255,8 +278,7 @@ mod tests {
     }
 
     #[tokio::test]
-    #[should_panic(expected = "an intact round counts as pruned")]
-    async fn known_issue_a_round_amid_hundreds_of_lost_ones_counts_as_pruned() {
+    async fn a_round_amid_hundreds_of_lost_ones_counts_as_pruned() {
         let fixture = Fixture::new(4);
         let empty = || Archive::new(FaultyStore::new(), fixture.committee.clone());
         let (archive, mut log) = (empty(), fixture.log());
@@ -275,5 +297,31 @@ mod tests {
         assert!(rounds().get(Round(601)).await.unwrap().round.digest_at(Height(1)).is_some());
         let found = rounds().settling(Height(1), Round(2_000)).await.unwrap();
         assert!(found.round.digest_at(Height(1)).is_some(), "an intact round counts as pruned");
+    }
+
+    #[tokio::test]
+    async fn scattered_rounds_are_found_in_any_directory_of_any_archive() {
+        let (fixture, dir) = (Fixture::new(4), tempfile::tempdir().unwrap());
+        let open = |name| {
+            let store = Location::Directory(dir.path().join(name)).open(Access::Write, |_| None);
+            Archive::new(store.unwrap(), fixture.committee.clone())
+        };
+        let (archives, mut log) = (["first", "second", "new"].map(open), fixture.log());
+        let numbers = [7, 601, 9_999, 10_000, 31_234, 31_777, 58_001, 77_777, 90_000];
+        for (&number, archive) in numbers.iter().zip(archives[..2].iter().cycle()) {
+            let (before, batch) = (log.history.clone(), log.append(number, Vec::new()));
+            let inbox = log.round(Round(number), number, Digest::ZERO, Vec::new());
+            let round = SettlingRound { inbox, before, digests: vec![batch.header().digest()] };
+            archive.replace_round(&round).await.unwrap();
+        }
+        for archive in &archives {
+            archive.mark_present().await.unwrap();
+        }
+        std::fs::create_dir(dir.path().join("first/rounds/00000004")).unwrap();
+        let rounds = Rounds::new(open("own"), Archives::from_iter(archives));
+        for (height, number) in (1..).zip(numbers) {
+            let found = rounds.settling(Height(height), Round(90_000)).await.unwrap();
+            assert_eq!(found.round.header().round, Round(number));
+        }
     }
 }

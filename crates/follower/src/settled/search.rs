@@ -2,7 +2,9 @@
 
 use std::{collections::BTreeSet, ops::Range, time::Duration};
 
+use futures::TryFutureExt;
 use larkspur_api::{Code, Refusal};
+use larkspur_proof::Round;
 use tokio::time::Instant;
 
 /// A search gives up after this many objects that it cannot read, or at one after this long.
@@ -42,6 +44,22 @@ pub async fn first_around_gaps<F: Future<Output = Result<bool, Refusal>>>(
         gap = gap.filter(|it| it.code != Code::Pruned).or(Some(gave_up()));
     }
     Found { first: numbers.end, gap: gap.filter(|_| !numbers.is_empty()) }
+}
+
+/// The first round that `find` gives for any of `rounds`, if it gives one for every later one too. It
+/// fails with `pruned` if there are none, and otherwise if an earlier one may be unreadable.
+pub async fn first_among<F: Future<Output = Result<Option<Round>, Refusal>>>(
+    rounds: &[Round],
+    find: impl Fn(Round) -> F,
+) -> Result<Option<Round>, Refusal> {
+    let holds = |nth: u64| find(rounds[nth as usize - 1]).map_ok(|found| found.is_some());
+    let Found { first, gap } = first_around_gaps(1..rounds.len() as u64 + 1, 1, holds).await;
+    match (gap, rounds.get(first as usize - 1)) {
+        (Some(gap), _) if gap.code != Code::Pruned => Err(gap),
+        (_, Some(&round)) => find(round).await,
+        _ if rounds.is_empty() => Err(Code::Pruned.into()),
+        _ => Ok(None),
+    }
 }
 
 /// The gap of a search that has not tried every object. It is not `pruned`, as one may be intact.
