@@ -21,7 +21,8 @@ pub trait Application: Send + 'static {
     ///
     /// Save each one with its batch's effects, and delete those below
     /// [`Cursor::oldest_digest_needed`]. After a restart, only these can show that the ledger has
-    /// settled another log than the one that was executed.
+    /// settled another log than the one that was executed. The runner stops if it needs one that
+    /// neither you nor a source has.
     fn digest_at(&self, height: Height) -> Result<Option<Digest>, BoxError>;
 
     /// Applies the next batch, which may be empty. Its effects must not outlive a crash until

@@ -1,13 +1,17 @@
 //! Feeding the log to an application.
 
-use std::{convert::Infallible, future::pending, iter};
+use std::{convert::Infallible, future::pending, iter, ops::Range, time::Duration};
 
 use futures::FutureExt;
 use larkspur_client::{
     Client, Contradiction, Feed, History, Start, Update,
     proof::{self, Batch, Header, Height},
 };
-use tokio::{sync::watch, task::spawn_blocking};
+use tokio::{
+    sync::watch,
+    task::spawn_blocking,
+    time::{Instant, timeout, timeout_at},
+};
 
 use crate::{
     application::{Application, BoxError},
@@ -16,6 +20,10 @@ use crate::{
 
 /// The most batches that share one commit, when they arrive faster than they are executed.
 const MAX_BATCHES_PER_COMMIT: usize = 32;
+/// How long the sources have to serve what the application did not save, and how much of that
+/// time each header wins back.
+const PATIENCE: Duration = Duration::from_secs(10);
+const CREDIT: Duration = Duration::from_millis(100);
 
 /// How sure of a batch the runner must be before it executes it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,7 +51,7 @@ pub struct Heads {
 /// Why a runner has stopped.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
-    /// The application returned an error.
+    /// The application returned an error, or lacks a digest that no source can replace.
     #[error("the application failed: {0}")]
     Application(BoxError),
     /// The application's cursor does not belong to the client's committee.
@@ -101,13 +109,16 @@ impl Runner {
         let (cursor, history) = self.restore(saved, &application)?;
         let (oldest, last) = (cursor.oldest_digest_needed(), cursor.last.clone());
         let lacks_digests = oldest.plus(history.earlier.len() as u64) < last.height;
+        // The last header names its parent.
+        let unsaved =
+            oldest..Height(last.height.0.saturating_sub(history.earlier.len().max(1) as u64));
         let (feed, must_check) = match self.finality {
             Finality::Certified => (self.client.resume(history), lacks_digests),
             Finality::Settled => (self.client.resume_settled(history), false),
         };
         tokio::select! {
             biased;
-            Err(fork) = self.check_unsaved(oldest, last), if must_check => Err(fork),
+            Err(fork) = self.check_unsaved(unsaved, last), if must_check => Err(fork),
             failed = self.execute_from(cursor, feed, application) => failed,
         }
     }
@@ -169,13 +180,21 @@ impl Runner {
     /// Reads the digests that the application did not save from the sources, and compares the ledger's
     /// rounds with them until `last` is settled. The runner's own feed cannot judge a round that ends
     /// before its oldest digest, and the winning side of a fork may never get further.
-    async fn check_unsaved(&self, oldest: Height, last: Header) -> Result<(), Error> {
+    async fn check_unsaved(&self, unsaved: Range<Height>, last: Header) -> Result<(), Error> {
         let (mut headers, mut earlier) =
-            (self.client.follow_headers(Start::Height(oldest)), vec![]);
-        let height = last.height;
+            (self.client.follow_headers(Start::Height(unsaved.start)), vec![]);
+        let (height, mut due) = (last.height, Instant::now() + PATIENCE);
         loop {
-            match headers.next().await? {
-                Update::Batch(it) if it.header.height < height => earlier.push(it.header.digest()),
+            let Ok(update) = timeout_at(due, headers.next()).await else {
+                self.require_comparable(&unsaved).await?;
+                due = Instant::now() + PATIENCE;
+                continue;
+            };
+            match update? {
+                Update::Batch(it) if it.header.height < height => {
+                    earlier.push(it.header.digest());
+                    due = (due + CREDIT).min(Instant::now() + PATIENCE);
+                }
                 Update::Batch(it) if it.header != last => return Err(Error::Diverged(height)),
                 Update::Batch(_) => break,
                 Update::Settled(_) => {}
@@ -190,6 +209,21 @@ impl Runner {
                 return Ok(());
             }
         }
+    }
+
+    /// Fails if the settled log ends at a batch whose digest is lost. A fork there looks like an outage.
+    async fn require_comparable(&self, unsaved: &Range<Height>) -> Result<(), Error> {
+        if let Ok(Ok(status)) = timeout(PATIENCE, self.client.ledger_status()).await
+            && let Some(settled) = status.final_round.map(|it| it.header.settled_height)
+            && unsaved.contains(&settled)
+        {
+            let why = format!(
+                "`digest_at` lacks batch {settled}, and no source serves those after it, so the state \
+                 cannot be compared with the settled log. Start again once a source is back"
+            );
+            return Err(Error::Application(why.into()));
+        }
+        Ok(())
     }
 
     fn publish(&self, cursor: &Cursor) {

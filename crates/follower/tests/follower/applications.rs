@@ -255,10 +255,17 @@ async fn a_runner_of_the_settled_log_goes_on_beside_members_that_have_lost() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "it stays on the side that has lost")]
-async fn known_issue_a_runner_without_digests_misses_a_fork_if_no_source_serves_its_side() {
+async fn a_runner_without_digests_misses_a_fork_if_no_source_serves_its_side() {
     let (stage, state) = after_a_fork(0, 1).await;
     state.lose_digests();
     let stopped = timeout(Duration::from_secs(15), run(&stage, Finality::Certified, &state, 5));
     assert!(stopped.await.expect("it stays on the side that has lost").is_err());
+}
+
+#[tokio::test]
+async fn a_runner_without_digests_waits_out_an_outage_if_it_can_judge_the_round() {
+    let (stage, state) = after_a_fork(3, 0).await;
+    state.lose_digests();
+    let stopped = timeout(Duration::from_secs(13), run(&stage, Finality::Certified, &state, 5));
+    stopped.await.expect_err("it still waits");
 }
