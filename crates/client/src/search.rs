@@ -1,6 +1,6 @@
 //! Finds a transaction's fate in the settled log itself, where no server's word will do (U7).
 
-use std::{collections::HashMap, ops::Range, sync::Arc};
+use std::{collections::HashMap, ops::Range, sync::Arc, time::Duration};
 
 use larkspur_api::{
     Code, Refusal,
@@ -12,7 +12,7 @@ use larkspur_proof::{
 };
 use tokio::{
     sync::{Mutex, OwnedMutexGuard},
-    time::timeout,
+    time::{Instant, timeout},
 };
 use tonic::Streaming;
 
@@ -25,8 +25,9 @@ use crate::{
 
 /// One search serves all of a sender's transactions that expire in the same such interval.
 const INTERVAL_MS: u64 = 60_000;
-/// Beyond it, the oldest search is forgotten.
+/// Beyond it, a search takes the place of one that is over or abandoned, or else lasts for one call.
 const MAX_SEARCHES: usize = 16;
+const ABANDONED_AFTER: Duration = Duration::from_secs(3_600);
 
 /// The transactions that a search looks for.
 #[derive(Clone, PartialEq)]
@@ -52,13 +53,21 @@ impl Subject {
 
 /// They outlast their calls, so that one which takes longer than a call's deadline still ends.
 #[derive(Default)]
-pub(crate) struct Searches(std::sync::Mutex<Vec<(Subject, Arc<Mutex<Search>>)>>);
+pub(crate) struct Searches(std::sync::Mutex<Vec<Kept>>);
+
+struct Kept {
+    subject: Subject,
+    search: Arc<Mutex<Search>>,
+    used_at: Instant,
+}
 
 #[derive(Default)]
 struct Search {
     /// The last batch that was read. Each names the one before, so its proof covers them all.
     last: Option<Header>,
     is_proved: bool,
+    /// Its last call got an answer, or left nothing to go on from.
+    is_over: bool,
     /// The last round whose forced transactions were read.
     round: Option<RoundHeader>,
     found: HashMap<TxId, Position>,
@@ -79,12 +88,21 @@ impl Search {
 impl Searches {
     fn of(&self, subject: Subject) -> Arc<Mutex<Search>> {
         let mut all = self.0.lock().expect("nothing panics under this lock");
-        if let Some((_, search)) = all.iter().find(|(it, _)| *it == subject) {
-            return search.clone();
+        if let Some(kept) = all.iter_mut().find(|it| it.subject == subject) {
+            kept.used_at = Instant::now();
+            return kept.search.clone();
         }
-        all.truncate(MAX_SEARCHES - 1);
-        all.insert(0, (subject, Arc::default()));
-        all[0].1.clone()
+        let is_spare = |it: &Kept| {
+            it.used_at.elapsed() >= ABANDONED_AFTER
+                || it.search.try_lock().is_ok_and(|it| it.is_over)
+        };
+        if all.len() == MAX_SEARCHES {
+            let Some(spare) = all.iter().position(is_spare) else { return Arc::default() };
+            all.remove(spare);
+        }
+        let search = Arc::<Mutex<Search>>::default();
+        all.push(Kept { subject, search: search.clone(), used_at: Instant::now() });
+        search
     }
 }
 
@@ -137,13 +155,16 @@ impl Client {
             return Ok(None);
         }
         let mut search = self.network.searches.of(subject.clone()).lock_owned().await;
-        if let Err(error) = self.extend(&mut search, &subject, until_ms, round).await {
-            if error.code().is_none() {
-                *search = Search::default();
-            }
-            return Err(error);
+        search.is_over = false;
+        let ended = self.extend(&mut search, &subject, until_ms, round).await;
+        // A liar may have led it to a height that the true server has pruned.
+        if let Err(error) = &ended
+            && error.code().is_none_or(|code| code == Code::Pruned && !search.is_proved)
+        {
+            *search = Search::default();
         }
-        Ok(Some(search))
+        search.is_over = ended.is_ok() || search.last.is_none();
+        ended.map(|()| Some(search))
     }
 
     async fn extend(
@@ -255,4 +276,22 @@ async fn next<T: Codec + Send + 'static>(
         }
     };
     timeout(LEDGER_TIMEOUT, read).await.map_err(|_| Error::timed_out())?
+}
+
+#[cfg(test)]
+mod tests {
+    use larkspur_proof::fixtures::Fixture;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn searches_that_take_turns_do_not_evict_each_other_until_they_are_abandoned() {
+        let (fixture, searches) = (Fixture::new(4), Searches::default());
+        let of = |it| searches.of(Subject::around(&fixture.transaction(0, it * INTERVAL_MS)));
+        let first = Vec::from_iter((0..=MAX_SEARCHES as u64).map(of));
+        let kept = first.iter().zip(0..).filter(|(search, it)| Arc::ptr_eq(search, &of(*it)));
+        assert_eq!(kept.count(), MAX_SEARCHES);
+        tokio::time::advance(ABANDONED_AFTER).await;
+        assert!(Arc::ptr_eq(&of(99), &of(99)));
+    }
 }

@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from itertools import repeat
 from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
@@ -51,3 +52,40 @@ async def test_a_search_does_not_read_unproved_batches_until_they_end(monkeypatc
     monkeypatch.setattr(search, "_follow", follow)
     with pytest.raises(Refusal, match=why):
         await search.find(sought, SimpleNamespace(settled_height=batch.header.height - beyond))
+
+
+def interrupted_search(monkeypatch, codes):
+    """Each feed gives one batch if it is the search's first, and then fails with the next code."""
+    encoded = vector("batches", "forced entries and a void slot")
+    header = decode(encoded, Batch.read).header
+
+    async def follow(height, _):
+        if height == header.height:
+            yield encoded
+        raise Refusal(next(codes), "no more")
+
+    search = LogSearch(None, None, None, None, None)
+    begin = AsyncMock(return_value=SimpleNamespace(height=header.height - 1, digest=header.parent))
+    monkeypatch.setattr(search, "_last_too_early", begin)
+    monkeypatch.setattr(search, "_follow", follow)
+
+    async def find(minute):
+        sought = SimpleNamespace(sender=KEY.public, expiry_ms=(1 << 50) + minute * 60_000)
+        with pytest.raises(Refusal, match="no more"):
+            await search.find(sought, SimpleNamespace(settled_height=99))
+
+    return find, begin
+
+
+async def test_a_search_that_was_led_to_a_pruned_height_begins_again(monkeypatch):
+    find, begin = interrupted_search(monkeypatch, iter(["unreachable", "pruned", "unreachable"]))
+    for _ in range(3):
+        await find(0)
+    assert begin.await_count == 2
+
+
+async def test_searches_that_take_turns_do_not_evict_each_other(monkeypatch):
+    find, begin = interrupted_search(monkeypatch, repeat("unreachable"))
+    for minute in [*range(17)] * 2:
+        await find(minute)
+    assert begin.await_count == 18

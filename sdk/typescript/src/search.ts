@@ -18,8 +18,9 @@ import type { Verifier } from "./verifier.js";
 
 /** One search serves all of a sender's transactions that expire in the same such interval. */
 const INTERVAL_MS = 60_000n;
-/** Beyond it, the oldest search is forgotten. */
+/** Beyond it, a search takes the place of one that is over or abandoned, or else lasts for one call. */
 const MAX_SEARCHES = 16;
+const ABANDONED_AFTER_MS = 3_600_000;
 
 /** Whoever serves the ledger's API, for the length of one request. */
 export interface Source {
@@ -39,9 +40,16 @@ interface Subject {
   readonly keepsTransactions?: boolean;
 }
 
+interface Kept {
+  /** The search, once the last call is done with it. */
+  turn: Promise<Search>;
+  /** It is 0 if the last call got an answer, or left nothing to go on from. */
+  wantedUntilMs: number;
+}
+
 /** They outlast their calls, so that one which takes longer than a call's timeout still ends. */
 export class Searches {
-  readonly #bySubject = new Map<string, Promise<Search>>();
+  readonly #bySubject = new Map<string, Kept>();
 
   /** Reads all that could hold a transaction. `round` is verified, and has settled past its expiry. */
   async find(
@@ -61,15 +69,28 @@ export class Searches {
   }
 
   #search(subject: Subject, untilMs: bigint, round: FinalRound, source: Source): Promise<Search> {
-    const name = Object.values(subject).join();
-    const turn = this.#bySubject.get(name) ?? Promise.resolve(new Search(subject));
+    const kept = this.#keptFor(subject);
+    const { turn } = kept;
     const ended = turn.then((search) => search.read(untilMs, round, source));
-    const afterFailure = (error: unknown) =>
-      error instanceof ProofError ? new Search(subject) : turn;
-    this.#bySubject.set(name, ended.catch(afterFailure));
-    const [oldest] = this.#bySubject.keys();
-    if (this.#bySubject.size > MAX_SEARCHES) this.#bySubject.delete(oldest!);
+    const release = (search: Search) => ((kept.wantedUntilMs = 0), search);
+    kept.wantedUntilMs = performance.now() + ABANDONED_AFTER_MS;
+    kept.turn = ended.then(release, async (error) => {
+      const search = await turn;
+      return search.hasBegun && !search.isSpoiltBy(error) ? search : release(new Search(subject));
+    });
     return ended;
+  }
+
+  #keptFor(subject: Subject): Kept {
+    const [all, name] = [this.#bySubject, Object.values(subject).join()];
+    const kept = all.get(name) ?? { turn: Promise.resolve(new Search(subject)), wantedUntilMs: 0 };
+    if (!all.has(name) && all.size === MAX_SEARCHES) {
+      const spare = [...all].find(([, it]) => it.wantedUntilMs <= performance.now());
+      if (!spare) return kept;
+      all.delete(spare[0]);
+    }
+    all.set(name, kept);
+    return kept;
   }
 }
 
@@ -83,6 +104,16 @@ class Search {
   readonly transactions: Transaction[] = [];
 
   constructor(readonly subject: Subject) {}
+
+  get hasBegun(): boolean {
+    return this.#last !== undefined;
+  }
+
+  /** A liar may also have led it to a height that the true server has pruned. */
+  isSpoiltBy(error: unknown): boolean {
+    const isPruned = error instanceof Refusal && error.code === "pruned";
+    return error instanceof ProofError || (isPruned && this.#proved !== this.#last);
+  }
 
   async read(untilMs: bigint, round: FinalRound, source: Source): Promise<this> {
     const last = await this.#readBatches(untilMs, round, source);

@@ -50,3 +50,37 @@ test("a search does not collect from unproved batches until they end", async (t)
   const beyond = new Searches().find(transaction, { ...round, settledHeight: 0n }, source);
   await assert.rejects(beyond, /beyond the settled/);
 });
+
+/** A search's first feed gives one batch. Later ones fail with `code`. */
+async function interruptedSearch(t, code) {
+  const { urls } = await serve(t, (response, { searchParams }) => {
+    if (searchParams.get("height") !== "1") return refuses(code)(response);
+    response.end(`${JSON.stringify({ type: "batch", batch: "AA==", certified_header: "AA==" })}\n`);
+  });
+  const certified = { header: { height: 1n, logTimeMs: 1n, digest: "head" } };
+  const begin = t.mock.fn(() => certified);
+  const verifier = {
+    committees: { nearest: () => committees.of_4 },
+    certifiedHeader: begin,
+    batchData: () => ({ certified, entries: [] }),
+  };
+  const [searches, round] = [new Searches(), { settledHeight: 1n, settledDigest: "head" }];
+  const source = { url: urls[0], signal: t.signal, verifier };
+  const find = (minute) => {
+    const sought = { sender: "ab", expiryMs: BigInt(minute + 1) * 60_000n };
+    return assert.rejects(searches.find(sought, round, source), Refusal);
+  };
+  return { find, begin: begin.mock };
+}
+
+test("a search that was led to a pruned height begins again", async (t) => {
+  const { find, begin } = await interruptedSearch(t, "pruned");
+  for (let calls = 0; calls < 3; calls++) await find(0);
+  assert.equal(begin.callCount(), 2);
+});
+
+test("searches that take turns do not evict each other", async (t) => {
+  const { find, begin } = await interruptedSearch(t, "overloaded");
+  for (let calls = 0; calls < 34; calls++) await find(calls % 17);
+  assert.equal(begin.callCount(), 18);
+});

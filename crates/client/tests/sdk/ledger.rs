@@ -23,6 +23,10 @@ pub struct Ledger {
     pub batch_feeds: Arc<Mutex<Vec<u64>>>,
     /// Once set, it finds a transaction only by its position.
     pub has_pruned_ids: Arc<OnceLock<()>>,
+    /// While it is set, a feed gives one item and ends. Every header but the newest is the first.
+    pub misleads: Arc<Mutex<bool>>,
+    /// A feed cannot begin below this height.
+    pub oldest: Arc<OnceLock<u64>>,
     fixture: Arc<Fixture>,
 }
 
@@ -33,9 +37,19 @@ impl Ledger {
     pub const SWAPS_AT_EXPIRY: u64 = 667;
 
     pub fn new(fixture: &Fixture) -> Self {
-        let (rival, batches_per_round, batch_feeds, has_pruned_ids) = Default::default();
+        let (rival, batches_per_round, batch_feeds, has_pruned_ids, misleads, oldest) =
+            Default::default();
         let (chain, fixture) = (Chain::new(fixture), Arc::new(fixture.clone()));
-        Self { chain, rival, batches_per_round, batch_feeds, has_pruned_ids, fixture }
+        Self {
+            chain,
+            rival,
+            batches_per_round,
+            batch_feeds,
+            has_pruned_ids,
+            misleads,
+            oldest,
+            fixture,
+        }
     }
 
     /// The first round that settles the whole log.
@@ -121,6 +135,15 @@ impl v1::ledger_server::Ledger for Ledger {
             .unwrap()
             .extend((!request.headers_only).then(|| chain.start(&request)));
         let newest = chain.batches.borrow().len() as u64;
+        if self.oldest.get().is_some_and(|oldest| chain.start(&request) < *oldest) {
+            return Err(larkspur_api::Code::Pruned.into());
+        }
+        if *self.misleads.lock().unwrap() {
+            let asked = chain.start(&request);
+            let height = if request.headers_only && asked < newest { 1 } else { asked };
+            let item = chain.item(height, request.headers_only).await;
+            return Ok(Response::new(stream::iter([Ok(item)]).boxed()));
+        }
         for height in chain.start(&request)..=newest {
             items.push(chain.item(height, request.headers_only).await);
         }

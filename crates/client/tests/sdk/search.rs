@@ -36,3 +36,22 @@ async fn assert_forgery_is_noticed(batches: &[&[u64]]) {
     let fate = client.fate(&sought).await;
     assert!(matches!(fate, Err(Error::FalseProof(_))), "{fate:?}");
 }
+
+#[tokio::test]
+async fn a_search_that_was_led_to_a_pruned_height_begins_again() {
+    let stage = Stage::new(&[Behaviour::Honest; 4]).await;
+    let (client, ledger) = (stage.client().await, &stage.ledger);
+    let sought = stage.fixture.transaction(0, Chain::START_MS + 900_000);
+    ledger.has_pruned_ids.set(()).unwrap();
+    (0..6).for_each(|_| _ = ledger.chain.certify(&[]));
+    ledger.chain.certify_after(850_000, std::slice::from_ref(&sought));
+    ledger.chain.certify_after(50_000, &[]);
+    *ledger.misleads.lock().unwrap() = true;
+    client.fate(&sought).await.unwrap_err();
+
+    *ledger.misleads.lock().unwrap() = false;
+    ledger.oldest.set(5).unwrap();
+    _ = client.fate(&sought).await;
+    let fate = client.fate(&sought).await;
+    assert!(matches!(fate, Ok(Fate::Settled(_))), "{fate:?}");
+}

@@ -1,10 +1,10 @@
 """Finds a transaction in the settled log itself, where no server's word will do (U7)."""
 
 import asyncio
+import time
 from collections.abc import AsyncGenerator, Awaitable, Callable
 from contextlib import aclosing
 from dataclasses import dataclass, field
-from functools import lru_cache
 from typing import Any
 
 from ._chain import Batch, CertifiedHeader, Header
@@ -18,8 +18,9 @@ from .v1 import common_pb2, ledger_pb2
 
 # One search serves all of a sender's transactions that expire in the same such interval.
 _INTERVAL_MS = 60_000
-# Beyond it, the search that has lain unused the longest is forgotten.
+# Beyond it, a search takes the place of one that is over or abandoned, or else lasts for one call.
 _MAX_SEARCHES = 16
+_ABANDONED_AFTER_S = 3600.0
 # For each message of a feed.
 _TIMEOUT_S = 30.0
 
@@ -44,6 +45,8 @@ class _Search:
     last: Header | None = None
     """The last batch that was read. Each names the one before, so its proof covers them all."""
     is_proved: bool = False
+    wanted_until: float = 0.0
+    """It is 0 if the last call got an answer, or left nothing to go on from."""
     round: FinalRound | None = None
     """The last round whose forced transactions were read."""
     found: dict[bytes, Position] = field(default_factory=dict)
@@ -66,7 +69,15 @@ class LogSearch:
     verified_round: Callable[[bytes], Awaitable[FinalRound]]
 
     def __post_init__(self) -> None:
-        self._search_for = lru_cache(_MAX_SEARCHES)(_Search)
+        self._kept: dict[_Subject, _Search] = {}
+
+    def _search_for(self, subject: _Subject) -> _Search:
+        if subject not in self._kept and len(self._kept) == _MAX_SEARCHES:
+            spares = (it for it in self._kept.values() if it.wanted_until <= time.monotonic())
+            if not (spare := next(spares, None)):
+                return _Search(subject)
+            del self._kept[spare.subject]
+        return self._kept.setdefault(subject, _Search(subject))
 
     async def find(self, sought: Transaction, final: FinalRound) -> Position | None:
         """Reads all that could hold it. `final` is verified, and has settled past its expiry."""
@@ -84,18 +95,28 @@ class LogSearch:
     async def _search(self, subject: _Subject, until_ms: int, final: FinalRound) -> _Search:
         search = self._search_for(subject)
         async with search.turn:
-            with as_refusal():
-                try:
-                    last = await self._read_batches(search, until_ms, final)
-                    if not search.is_proved:
-                        await self._prove(last)
-                        search.is_proved = True
-                except Invalid:
-                    search.last, search.round, search.found = None, None, {}
-                    search.transactions = []
-                    raise
-                await self._read_rounds(search, until_ms, last.first.round)
+            search.wanted_until, is_answered = time.monotonic() + _ABANDONED_AFTER_S, False
+            try:
+                with as_refusal():
+                    await self._extend(search, until_ms, final)
+                is_answered = True
+            finally:
+                if is_answered or not search.last:
+                    search.wanted_until = 0.0
             return search
+
+    async def _extend(self, search: _Search, until_ms: int, final: FinalRound) -> None:
+        try:
+            last = await self._read_batches(search, until_ms, final)
+            if not search.is_proved:
+                await self._prove(last)
+                search.is_proved = True
+        except (Invalid, Refusal) as error:
+            # A liar may have led it to a height that the true server has pruned.
+            if isinstance(error, Invalid) or (error.code == "pruned" and not search.is_proved):
+                search.last, search.round, search.found, search.transactions = None, None, {}, []
+            raise
+        await self._read_rounds(search, until_ms, last.first.round)
 
     async def _read_batches(self, search: _Search, until_ms: int, final: FinalRound) -> Header:
         if search.last and search.last.log_time_ms >= until_ms:
