@@ -2,15 +2,18 @@
 
 import asyncio
 import gc
+import re
 import time
 from contextlib import AsyncExitStack, aclosing, closing, suppress
 from dataclasses import replace
+from pathlib import Path
 from urllib.parse import urlsplit
 
 import grpc
 import pytest
 from conftest import COMMITTEES, vector
 
+import larkspur
 from larkspur import (
     Client,
     Confirmed,
@@ -30,6 +33,7 @@ from larkspur import (
     Wallet,
 )
 from larkspur._encoding import decode, encode_path
+from larkspur._errors import RETRY_BY_CODE
 from larkspur.v1 import common_pb2, ledger_pb2, member_pb2
 
 COMMITTEE = COMMITTEES["of_4"]
@@ -142,7 +146,7 @@ async def connect(client_class):
 
         async def serve(service, methods):
             if methods is DOWN:
-                return "http://127.0.0.1:1"
+                return "http://127.0.0.1:0"
 
             async def status(request, context):
                 return b""
@@ -959,3 +963,55 @@ async def test_one_member_cannot_hide_that_a_token_is_refused(connect, liar, tmp
     async with asyncio.timeout(30):
         outcomes = [await client.submit(TRANSACTION), await wallet.pay("k", b"5")]
     assert {(type(it), it.last_refusal.code) for it in outcomes} == {(Unknown, "token_expired")}
+
+
+def own_texts():
+    """The fixed part of each refusal that the package makes itself."""
+    sources = "".join(it.read_text() for it in Path(larkspur.__file__).parent.glob("*.py"))
+    texts = set(re.findall(r'Refusal\(\s*"\w+",\s*f?"([^"{]+)', sources))
+    assert len(texts) > 10
+    return sorted(texts)
+
+
+@pytest.mark.parametrize("code", RETRY_BY_CODE)
+async def test_a_member_that_uses_the_clients_own_words_changes_nothing(connect, code):
+    async def fail(_, context):
+        lies.append(text)
+        await context.abort(grpc.StatusCode.UNKNOWN, text, (("larkspur-code", code),))
+        yield
+
+    def refuse(number):
+        lies.append(text)
+        refusal = {"code": code, "message": text}
+        return member_pb2.SubmitResponse(refused=[{"numbers": [number], "refusal": refusal}])
+
+    honest, lies = confirms() | feeds({1: vector("batches", "five entries")}), []
+    follow = {"Follow": grpc.unary_stream_rpc_method_handler(fail)}
+    for submit in (submits(refuse), {"Submit": grpc.stream_stream_rpc_method_handler(fail)}):
+        options = (await connect(follow | submit, honest, honest, honest, ledger={})).options
+        for text in own_texts():
+            async with Client(COMMITTEE, options) as client:
+                assert await client.submit(TRANSACTION) == Confirmed(TRANSACTION, PROOF), text
+    for text in own_texts():
+        async with Client(COMMITTEE, options) as client, aclosing(client.follow(1)) as feed:
+            assert (await asyncio.wait_for(anext(feed), 60)).header.height == 1, text
+    assert lies
+
+
+@also_in_bulk
+async def test_a_call_that_has_fallen_silent_is_replaced(connect, monkeypatch):
+    monkeypatch.setattr("larkspur._stream._LOST_AFTER_S", 1, raising=False)
+
+    def loses_its_first_call():
+        calls = iter([silent()])
+
+        async def submit(requests, context):
+            async for response in next(calls, confirms())["Submit"].stream_stream(
+                requests, context
+            ):
+                yield response
+
+        return {"Submit": grpc.stream_stream_rpc_method_handler(submit)}
+
+    client = await connect(*(loses_its_first_call() for _ in range(4)), ledger={})
+    assert isinstance(await client.submit(TRANSACTION), Confirmed)

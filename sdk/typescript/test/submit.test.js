@@ -183,3 +183,13 @@ function defineTests(fakes, transport) {
     assert.deepEqual(tokens, await Promise.all(urls.map(token)));
   });
 }
+
+test("a call that has fallen silent is replaced, although a submission waits on it", async (t) => {
+  let lost;
+  const { urls } = await grpc.serve(t, (call, number) => {
+    if (call !== (lost ??= call)) grpc.confirms(good)(call, number);
+  });
+  const client = new Client(committee, { memberUrls: urls });
+  t.after(() => client.close());
+  assert.equal((await client.submit(good.transaction, { timeoutMs: 90_000 })).status, "confirmed");
+});

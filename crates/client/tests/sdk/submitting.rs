@@ -324,3 +324,18 @@ async fn a_member_of_another_committee_is_sent_nothing() {
     assert_eq!(refusal(outcome), Code::Unreachable);
     assert_eq!(stage.received(), [0; 4]);
 }
+
+#[test]
+fn a_member_that_refuses_in_the_clients_own_words_costs_only_time() {
+    for text in [
+        "An earlier transaction of its stream was not confirmed.",
+        "the stream has ended",
+        "no answer came in time",
+    ] {
+        for attacker in Code::ALL.iter().flat_map(|&it| [Mimic(it, text), Breaker(it, text)]) {
+            // Its runtime ends with it, and so do its servers.
+            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+            runtime.unwrap().block_on(survives(attacker));
+        }
+    }
+}

@@ -39,6 +39,8 @@ _MAX_RESPONSE_BYTES = 4 << 20
 HEARTBEAT_S = 0.04
 # Silence is counted in ticks, so a blocked event loop is not held against the member.
 _TICK_S = 0.02
+# A call that is silent for this long is replaced. A proxy can lose one, and still answer pings.
+_LOST_AFTER_S = 10.0
 
 
 @dataclass(eq=False, slots=True)
@@ -94,6 +96,7 @@ class Stream:
             self._silent_s = 0
             self._tick = asyncio.get_running_loop().call_later(_TICK_S, self._on_tick)
         if self._task is None:
+            self._silent_s = 0
             self._task = asyncio.create_task(self._run())
 
     def withdraw(self, attempt: Attempt) -> None:
@@ -114,7 +117,9 @@ class Stream:
                 if on_silence:
                     on_silence(attempt)
         self._tick = None
-        if self._sent or self._queued:
+        if self._task and self._silent_s > _LOST_AFTER_S:
+            self._task.cancel()
+        elif self._owed or self._sent or self._queued:
             self._tick = asyncio.get_running_loop().call_later(_TICK_S, self._on_tick)
 
     async def _run(self) -> None:

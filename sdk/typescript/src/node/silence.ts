@@ -6,6 +6,8 @@ import { ensure } from "../proof/error.js";
 const HEARTBEAT_MS = 40;
 /** Silence is counted in ticks, so a blocked event loop is not held against the member. */
 export const TICK_MS = 20;
+/** A stream that is silent for this long is replaced. A proxy can lose one, and still answer pings. */
+const LOST_AFTER_MS = 10_000;
 
 /** It outlives a member's streams, and keeps the round trip that they have measured. */
 export class SilenceDetector {
@@ -36,6 +38,10 @@ export class SilenceDetector {
     // Otherwise a member could keep the client busy without end. The margin is for clocks.
     ensure(this.#nextHeartbeatAtMs <= nowMs, "malformed", "it sends too many heartbeats");
     this.#nextHeartbeatAtMs += HEARTBEAT_MS / 2;
+  }
+
+  get isLost(): boolean {
+    return this.#silentMs > LOST_AFTER_MS;
   }
 
   /** Call it every tick while the member owes an answer. Returns whether it is silent. */

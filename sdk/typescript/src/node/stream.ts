@@ -156,7 +156,11 @@ class Stream {
 
   #checkSilence(): void {
     const isReading = this.#checks.length < MAX_CHECKS;
-    if (this.#owed === 0 || !isReading || !this.#silence.tick()) return;
+    if (this.#owed === 0 || !isReading) return;
+    const isSilent = this.#silence.tick();
+    if (this.#silence.isLost)
+      return this.end(new Refusal("unreachable", "The stream fell silent."));
+    if (!isSilent) return;
     for (const attempt of [...this.#sent.values(), ...this.#queued]) {
       const { onSilence } = attempt;
       attempt.onSilence = undefined;
