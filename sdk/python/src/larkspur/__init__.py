@@ -1,5 +1,6 @@
 """The Larkspur sequencer: sign, submit with failover, and verify offline."""
 
+from . import _fork as _fork
 from ._chain import (
     Batch,
     CertificateKind,
