@@ -1,4 +1,4 @@
-// The merchant's side. `accept` needs only the committee file, and the network once after each change
+// The merchant's side. `accept` needs only the committee file, and asks the network about changes
 // of committee. `outcome` asks the shop's own copy of the payments application.
 
 import { randomUUID } from "node:crypto";

@@ -13,7 +13,7 @@ use std::{
     time::Duration,
 };
 
-use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
+use futures::{FutureExt, StreamExt, future::join_all, stream::FuturesUnordered};
 use larkspur_api::{
     Channel, Code, MAX_CLOSINGS_BYTES, Refusal,
     v1::{self, epochs_client::EpochsClient},
@@ -32,6 +32,9 @@ use crate::{
 const TIMEOUT: Duration = Duration::from_secs(3);
 /// Between two searches for a ledger that does not answer.
 const SEARCH_PAUSE: Duration = Duration::from_secs(10);
+/// How long a merchant's check goes by the ledger's answer, and by the lack of one.
+const FRESH_FOR: Duration = Duration::from_secs(3_600);
+const UNANSWERED_FOR: Duration = Duration::from_secs(60);
 
 /// The task that asks the ledger. It starts when the client first turns to a member.
 #[derive(Default)]
@@ -40,6 +43,8 @@ pub(crate) struct LedgerWatch {
     schedule: Schedule,
     /// When the members were last asked where the ledger is. It is locked while they are.
     searched: Mutex<Option<Instant>>,
+    /// When a merchant's check must next ask for closing proofs. It is locked while one does.
+    refresh_due: Mutex<Option<Instant>>,
 }
 
 impl Client {
@@ -98,6 +103,22 @@ impl Network {
             *searched = Some(Instant::now());
         }
         has_left()
+    }
+
+    /// Asks for closing proofs, unless that has just been done: the ledger, or else the members.
+    pub async fn refresh_if_due(&self) {
+        let mut due = self.ledger_watch.refresh_due.lock().await;
+        if due.is_some_and(|at| Instant::now() < at) {
+            return;
+        }
+        let ask = |url| self.ask_ledger(url, self.pinned.epoch());
+        if join_all(self.ledger_urls().into_iter().map(ask)).await.iter().any(Result::is_ok) {
+            *due = Some(Instant::now() + FRESH_FOR);
+            return;
+        }
+        let servers = Vec::from_iter(self.roster().servers().flat_map(Server::channel));
+        join_all(servers.into_iter().map(|it| self.ask(it, self.pinned.epoch()))).await;
+        *due = Some(Instant::now() + UNANSWERED_FOR);
     }
 
     /// Waits until the ledger has answered once, or has failed to.

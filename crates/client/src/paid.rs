@@ -3,11 +3,15 @@
 use std::fmt;
 
 use bytes::Bytes;
+use larkspur_api::{Code, Refusal};
 use larkspur_proof::{
     Committee, Committees, Error, Position, PublicKey, Transaction, codec::Codec,
 };
 
-use crate::{Client, Inclusion};
+use crate::{Client, Inclusion, network::now_ms};
+
+/// An older pre-confirmation of an epoch that has closed may have been forged with retired keys.
+const RECENT_MS: u64 = 300_000;
 
 /// A transaction that has a position for ever, and the verified proof of that.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -72,10 +76,39 @@ impl ExpectedPayment<'_> {
         self.paid_by(committees.newest(), &inclusion, proof, transaction)
     }
 
-    /// The same through a client, which fetches closing proofs if the proof is of an epoch that it does
-    /// not know, and asks [its Ethereum node](crate::Options::ethereum) whether a round is final. Only
-    /// [`FalseProof`](crate::Error::FalseProof) says anything against the proof.
+    /// The same through a client, which keeps up with closing proofs, and asks
+    /// [its Ethereum node](crate::Options::ethereum) whether a round is final. A pre-confirmation by
+    /// a retired committee must be recent, or settled. Only [`FalseProof`](crate::Error::FalseProof)
+    /// says anything against the proof.
     pub async fn verify_by(
+        &self,
+        client: &Client,
+        proof: &[u8],
+        transaction: Option<&[u8]>,
+    ) -> Result<Paid, crate::Error> {
+        let Inclusion::Certified(held) = decode(proof)? else {
+            return self.verify_own(client, proof, transaction).await;
+        };
+        client.network.refresh_if_due().await;
+        let paid = self.verify_own(client, proof, transaction).await?;
+        let is_retired = held.header().epoch < client.network.certificates.newest().epoch();
+        if !is_retired || now_ms().saturating_sub(held.header().log_time_ms) < RECENT_MS {
+            return Ok(paid);
+        }
+        match client.settle(&[held]).await {
+            Ok(proofs) if proofs[0].is_some() => Ok(paid),
+            Ok(_) => Err(Refusal::new(
+                Code::Pending,
+                "its committee has retired, and it has not settled",
+            )
+            .into()),
+            Err(crate::Error::Contradiction(_)) => Err(Error::Mismatch("the settled log").into()),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// [`Self::verify_by`], for a proof that no stranger can have made with retired keys.
+    pub(crate) async fn verify_own(
         &self,
         client: &Client,
         proof: &[u8],

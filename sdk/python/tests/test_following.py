@@ -6,6 +6,7 @@ import json
 from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import AsyncExitStack, aclosing
 from dataclasses import dataclass
+from functools import partial
 from hashlib import sha256
 from pathlib import Path
 from types import SimpleNamespace
@@ -23,6 +24,7 @@ from larkspur import (
     Committee,
     Committees,
     Confirmed,
+    Invalid,
     Options,
     Preconfirmation,
     Refusal,
@@ -261,3 +263,37 @@ async def test_a_frozen_server_does_not_hold_up_a_large_payment(
         paying = Wallet(client, SenderKey.generate(), tmp_path).pay("k", bytes(65_537))
         with pytest.raises(Exception, match="it was sent" if at_members else "oversized"):
             await asyncio.wait_for(paying, 30)
+
+
+async def test_a_wallet_asks_for_a_raised_limit_before_it_refuses_a_lifetime(
+    network: Start, tmp_path: Path
+) -> None:
+    world, _ = await network(0, 2)
+    Wallet.create(tmp_path)
+    async with AsyncExitStack() as stack:
+        stack.push_async_exit(client := Client(world.pinned))
+        wallet = Wallet(client, SenderKey.generate(), tmp_path, lifetime_ms=1 << 40)
+        with pytest.raises(ValueError, match="max_lifetime_ms"):
+            await wallet.pay("k", b"5")
+        assert client.committee.epoch == 3
+
+
+@pytest.mark.parametrize("knows", [(2, 0), (0, 2)])
+async def test_retired_keys_do_not_fool_an_online_till_that_has_an_old_file(
+    network: Start, knows: tuple[int, int], monkeypatch: pytest.MonkeyPatch
+) -> None:
+    world, _ = await network(*knows)
+    old = epoch_vector("preconfirmations", "of the first epoch")
+    held = Verifier(world.pinned).preconfirmation(
+        old[:5] + world.batches[1][:DATA] + old[5 + DATA :]
+    )
+    async with AsyncExitStack() as stack:
+        options = Options(ledger_url=None if knows[0] else "http://127.0.0.1:0")
+        stack.push_async_exit(till := Client(world.pinned, options))
+        sell = partial(till.verify_payment, sender=None, payload=held.transaction.payload)
+        ledger = AsyncMock(side_effect=[SafetyViolation("it has another"), [None], ["a proof"]])
+        monkeypatch.setattr(till, "settle", ledger)
+        for failure in (Invalid, Refusal):
+            with pytest.raises(failure):
+                await sell(held.encoded)
+        assert (await sell(held.encoded)).proof == held

@@ -353,3 +353,12 @@ async def test_a_copy_elsewhere_signs_nothing_until_it_has_searched_or_is_vouche
         assert isinstance(payment, Unknown) and payment.last_refusal.code == "catching_up"
     Path(f"{it.dir}-copy", payment.last_refusal.message.split("`")[-2]).touch()
     assert await copy.cancel("k") == Cancelled()
+
+
+async def test_a_new_process_signs_with_any_lifetime_that_the_network_allows(it, dev):
+    # On a changed network, that is more than the first committee file allows.
+    lifetime_ms = (await it.client.refresh_committees()).newest.parameters.max_lifetime_ms * 3 // 4
+    client = Client(dev.committee)
+    wallet = Wallet(client, KEY, it.dir, lifetime_ms=lifetime_ms)
+    async with client:
+        await it.ends(Paid, await outcome(wallet.pay, "k", it.payload))

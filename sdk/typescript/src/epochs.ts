@@ -18,6 +18,8 @@ const ASK_LEDGER_EVERY_MS = 3_600_000;
 const ASK_AGAIN_AFTER_MS = 10_000;
 /** That pause doubles with each failure up to this, as an old address may be gone for good. */
 const LONGEST_BACKOFF_MS = 160_000;
+/** How long a merchant's check goes without the ledger's answer before it asks again. */
+const UNANSWERED_FOR_MS = 60_000;
 
 /** Each of the ledger's addresses has its own, so that a false ledger cannot delay the true one. */
 interface Schedule {
@@ -35,6 +37,8 @@ export class Epochs {
   readonly #ledgers = new Map<string, Schedule>();
   #suspicionDueMs = 0;
   #isWatching = false;
+  #refreshing = Promise.resolve();
+  #refreshDueMs = 0;
 
   constructor(
     readonly committees: Committees,
@@ -93,6 +97,21 @@ export class Epochs {
     if (!isAnswered) {
       throw new Refusal("unreachable", "No server gave its closing proofs.");
     }
+  }
+
+  /** Asks the ledger, or else the members, unless that has just been done. It never rejects. */
+  refreshIfDue(memberUrls: readonly string[]): Promise<void> {
+    const anyAnswers = async (urls: readonly string[]) => {
+      const calls = urls.map((url) => this.#ask(url, this.committees.pinned.epoch));
+      return (await Promise.allSettled(calls)).some(({ status }) => status === "fulfilled");
+    };
+    if (Date.now() < this.#refreshDueMs) return this.#refreshing;
+    this.#refreshDueMs = Infinity;
+    this.#refreshing = anyAnswers(this.#ledgerUrls()).then(async (isAnswered) => {
+      if (!isAnswered) await anyAnswers(memberUrls);
+      this.#refreshDueMs = Date.now() + (isAnswered ? ASK_LEDGER_EVERY_MS : UNANSWERED_FOR_MS);
+    });
+    return this.#refreshing;
   }
 
   /** Starts to ask the ledger: now, and then hourly for as long as the client lives. */

@@ -44,6 +44,8 @@ import { Verifier } from "./verifier.js";
 import { SafetyViolation } from "./violation.js";
 
 const POLL_MS = 1_000;
+/** An older pre-confirmation of an epoch that has closed may have been forged with retired keys. */
+const RECENT_MS = 300_000;
 const MAX_SETTLE_HEIGHTS = 256;
 
 /** The ledger names a stage, and the stage names the proof that must come with it. */
@@ -151,10 +153,30 @@ export class Ledger {
   }
 
   /**
-   * `verifyPayment`, with any closing proofs fetched, and the Ethereum node asked. A `Refusal`, or the
-   * code `wrong_epoch`, says nothing against the proof.
+   * `verifyPayment`, with any closing proofs fetched, and the Ethereum node asked. A pre-confirmation by
+   * a retired committee must be recent, or settled. A `Refusal`, or the code `wrong_epoch`, says
+   * nothing against the proof.
    */
   async verifyPayment(
+    proof: Uint8Array,
+    expected: ExpectedPayment,
+    options: CallOptions = {},
+  ): Promise<Paid> {
+    if (!roundIn(proof)) await this.#epochs.refreshIfDue(this.#memberUrls());
+    const paid = await this.verifyOwn(proof, expected, options);
+    if (!paid.preconfirmation) return paid;
+    const { epoch, logTimeMs } = paid.preconfirmation.certified.header;
+    if (epoch === this.committee.epoch || Date.now() - Number(logTimeMs) < RECENT_MS) return paid;
+    const [settled] = await this.settle([paid.preconfirmation], options).catch((error: unknown) => {
+      ensure(!(error instanceof SafetyViolation), "mismatch", "the ledger has settled another log");
+      throw error;
+    });
+    if (settled) return paid;
+    throw new Refusal("pending", "Its committee has retired, and it has not settled.");
+  }
+
+  /** @internal The same for a proof that no stranger can have made with retired keys. */
+  async verifyOwn(
     proof: Uint8Array,
     expected: ExpectedPayment,
     options: CallOptions = {},

@@ -39,6 +39,7 @@ const PAUSE_MS = 1_000;
 /** The bounds on how long `pay` leaves a transaction to the members. A change of leader takes less. */
 const [LEAST_PATIENCE_MS, MOST_PATIENCE_MS] = [3_000, 15_000];
 const ATTEMPT = /^((?:[0-9a-f]{2})+)\.(\d+)\.lktx$/;
+const BAD_LIFETIME = "lifetimeMs must be from 1 to the network's maxLifetimeMs";
 const MAX_TIMER_MS = 2 ** 31 - 1;
 
 export type Payment =
@@ -99,10 +100,7 @@ export class Wallet {
     store: string | WalletStore,
     { ledger, lifetimeMs = defaultLifetimeMs(client.committee) }: WalletOptions = {},
   ) {
-    const { maxLifetimeMs } = client.committee.parameters;
-    if (!(Number.isInteger(lifetimeMs) && lifetimeMs > 0 && lifetimeMs <= maxLifetimeMs)) {
-      throw new RangeError("lifetimeMs must be from 1 to the network's maxLifetimeMs");
-    }
+    if (!(Number.isSafeInteger(lifetimeMs) && lifetimeMs > 0)) throw new RangeError(BAD_LIFETIME);
     [this.#client, this.#sender, this.#lifetimeMs] = [client, sender, lifetimeMs];
     this.#store = typeof store === "string" ? (this.#directory = openDirectory(store)) : store;
     this.#ledger = ledger ?? ledgerOf(client);
@@ -297,13 +295,15 @@ export class Wallet {
     salt: bigint | undefined,
     { signal }: Call,
   ): Promise<Uint8Array> {
-    const fits = ({ parameters }: Committee) => payload.length <= parameters.maxPayloadBytes;
+    const lasts = ({ parameters }: Committee) => this.#lifetimeMs <= parameters.maxLifetimeMs;
+    const fits = (it: Committee) => payload.length <= it.parameters.maxPayloadBytes && lasts(it);
     if (!fits(this.#client.committee)) await this.#proofs.exchangeClosings();
     if (!fits(this.#client.committee)) {
       // It may have been raised. If nobody answers, nothing is signed beyond the known limit.
       const refreshing = this.#client.refreshCommittees(fits).catch(unlessRefusal);
       await Promise.race([refreshing, sleep(MAX_TIMER_MS, signal)]);
     }
+    if (!lasts(this.#client.committee)) throw new RangeError(BAD_LIFETIME);
     const options = { expiryMs: BigInt(Date.now() + this.#lifetimeMs), ledgerOnly: isForced, salt };
     return this.#sender.sign(this.#client.committee, payload, options).bytes;
   }
@@ -343,7 +343,7 @@ export class Wallet {
     const expected = { sender: null, payload, transaction: bytes };
     for (const proof of proofs) {
       try {
-        const paid = await this.#ledger.verifyPayment(proof, expected, {
+        const paid = await this.#ledger.verifyOwn(proof, expected, {
           signal,
           timeoutMs: LEAST_PATIENCE_MS,
         });

@@ -11,6 +11,7 @@ import {
   Committees,
   ForkError,
   Ledger,
+  SafetyViolation,
   Sender,
   verifyEvidence,
   verifyPreconfirmation,
@@ -20,6 +21,7 @@ import {
 import { Epochs } from "../dist/epochs.js";
 import { within } from "../dist/time.js";
 import { story } from "./epoch-story.js";
+import { epochVector } from "./epoch-vectors.js";
 import { answers, base64, freezes, refuses, serve } from "./fakes.js";
 
 /**
@@ -176,5 +178,26 @@ for (const members of [2, "old"]) {
     const [wallet, isRaised] = [new Wallet(client, new Sender(), dir), members !== "old"];
     const paying = wallet.pay("k", new Uint8Array(65_537), { timeoutMs: isRaised ? 60_000 : 100 });
     await assert.rejects(within(30_000, paying), isRaised ? /it was sent/ : { code: "oversized" });
+  });
+}
+
+for (const isLedgerUp of [true, false]) {
+  test(`retired keys do not fool an online till with an old file (ledger: ${isLedgerUp})`, async (t) => {
+    const { pinned, batches } = await network(t, { ledger: 2, members: isLedgerUp ? "old" : 2 });
+    const proof = epochVector("preconfirmations", "of the first epoch");
+    proof.set(batches[0].subarray(0, 390), 5);
+    const held = verifyPreconfirmation(pinned, proof);
+    const till = new Ledger(pinned, isLedgerUp ? undefined : "http://127.0.0.1:0");
+    const sell = (settle) => {
+      till.settle = settle;
+      return till.verifyPayment(proof, { sender: null, payload: held.transaction.payload });
+    };
+    const contradicted = () => Promise.reject(new SafetyViolation(held, new Uint8Array()));
+    await assert.rejects(sell(contradicted), { code: "mismatch" });
+    await assert.rejects(
+      sell(async () => [undefined]),
+      { code: "pending" },
+    );
+    assert.deepEqual((await sell(async () => ["a proof"])).position, held.position);
   });
 }

@@ -473,3 +473,12 @@ test("a copy elsewhere signs nothing until it has searched, or is vouched for", 
   fs.writeFileSync(join(`${dir}-copy`, refusal.message.split("`").at(-2)), "");
   expect("cancelled", await copy.cancel("k"));
 });
+
+test("a new process signs with any lifetime that the network allows, and no other", async () => {
+  // On a changed network, that is more than the first committee file allows.
+  const { maxLifetimeMs } = (await client.refreshCommittees()).newest.parameters;
+  const dir = await newDirectory();
+  const open = (lifetimeMs) => new Wallet(new Client(committee), sender, dir, { lifetimeMs });
+  await assert.rejects(open(maxLifetimeMs + 1).pay("k", "x"), RangeError);
+  await paidId(() => open(maxLifetimeMs * 0.75).pay("k", "x"));
+});

@@ -46,7 +46,8 @@ impl Stream {
     /// that the next can name them.
     pub fn sign(&mut self, payload: &[u8], key: &SecretKey) -> Transaction {
         let draft = self.client.draft(payload, self.lifetime);
-        sign_next(self.client.committee(), &mut self.signed, draft, self.lifetime, key)
+        let newest = self.client.network.certificates.newest();
+        sign_next(&newest, &mut self.signed, draft, self.lifetime, key)
     }
 
     /// How [`Self::sign`] signs a draft that expires after `lifetime`, for a caller that signs

@@ -64,7 +64,7 @@ impl Wallet {
         }
         let expected = expecting(saved);
         for proof in undecided {
-            let online = expected.verify_by(&self.client, proof, Some(saved.bytes()));
+            let online = expected.verify_own(&self.client, proof, Some(saved.bytes()));
             if let Ok(Ok(paid)) = timeout_at(deadline, online).await
                 && paid.transaction.id() == saved.id()
             {

@@ -16,11 +16,12 @@ use larkspur_api::{
     },
 };
 use larkspur_client::{
-    Certificates, Client, Code, Contradiction, Error, Key, Options, Outcome, Route, Start,
-    Submission, Update,
+    Certificates, Client, Code, Contradiction, Error, ExpectedPayment, Key, Options, Outcome,
+    Route, Start, Submission, Update,
 };
 use larkspur_proof::{
-    ClosingProof, Committees, Height, MemberId, Preconfirmation, Transaction, fixtures::Fixture,
+    ClosingProof, Committees, Height, MemberId, Preconfirmation, Transaction, codec::Codec,
+    fixtures::Fixture,
 };
 use tokio::{
     net::{TcpListener, TcpSocket},
@@ -399,4 +400,33 @@ async fn a_proof_of_a_later_epoch_is_false_once_a_quorum_says_that_there_is_none
     let claimed = network.chain.certify(&[network.transaction(0)]).remove(0);
     let verified = eventually(network.client(Options::default()).wait_honoured(&claimed)).await;
     assert!(matches!(verified, Err(Error::FalseProof(_))), "{verified:?}");
+}
+
+async fn sell(till: &Client, proof: &Preconfirmation, paid: &Transaction) -> Result<(), Error> {
+    let expected = ExpectedPayment { sender: None, payload: paid.payload() };
+    expected.verify_by(till, &proof.to_bytes(), Some(paid.bytes())).await.map(drop)
+}
+
+#[tokio::test]
+async fn retired_keys_do_not_fool_an_online_till_that_has_an_old_file() {
+    let mut network = Network::new(Behaviour::Honest).await;
+    let (paid, unpaid) = (network.transaction(0), network.transaction(1));
+    let held = network.chain.certify(std::slice::from_ref(&paid)).remove(0);
+    network.hand_over(4, &[&network.members_know.clone(), &network.ledger_knows.clone()]).await;
+    let mut ledger = Ledger::new(&network.epochs[0].fixture);
+    ledger.chain = network.chain.clone();
+    let ((listener, url), nobody) = (listen().await, listen().await.1);
+    serve(listener, Routes::new(LedgerServer::new(ledger)), &network.ledger_knows);
+    let till =
+        |url: &str| network.client(Options { ledger_url: Some(url.into()), ..Options::default() });
+
+    // One is dated before the epoch's end, and one after it.
+    for log_time_ms in [Chain::START_MS, Chain::START_MS + 1_000] {
+        let thieves = Chain::new(&network.epochs[0].fixture);
+        let forged = thieves.certify_after(log_time_ms, std::slice::from_ref(&unpaid)).remove(0);
+        let sale = sell(&till(&url), &forged, &unpaid).await;
+        assert!(matches!(sale, Err(Error::FalseProof(_))), "{sale:?}");
+        sell(&till(&nobody), &forged, &unpaid).await.unwrap_err();
+    }
+    sell(&till(&url), &held, &paid).await.unwrap();
 }

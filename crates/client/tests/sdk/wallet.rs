@@ -282,3 +282,13 @@ async fn on_ethereum_a_wallet_forces_with_the_greatest_lifetime() {
     let greatest_ms = u64::from(fixture.committee.parameters().max_lifetime_ms);
     assert!((start_ms..=now_ms()).contains(&(paid.transaction.id().expiry_ms() - greatest_ms)));
 }
+
+#[tokio::test]
+async fn a_stream_names_the_predecessor_of_a_payload_within_a_raised_limit() {
+    let stage = stage_after_a_change().await;
+    let client = stage.client().await;
+    client.refresh_committees().await.unwrap();
+    let (mut stream, _) = client.stream(Duration::from_secs(200));
+    let [first, second] = [(); 2].map(|()| stream.sign(&vec![0; 100_000], &stage.fixture.sender));
+    assert_eq!(second.after(), Some(*first.id()));
+}

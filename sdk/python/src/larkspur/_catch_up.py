@@ -27,6 +27,8 @@ _ASK_LEDGER_EVERY_S = 3600.0
 _ASK_LEDGER_AGAIN_AFTER_S = 10.0
 # That pause doubles with each failure up to this, as an old address may be gone for good.
 _LONGEST_BACKOFF_S = 160.0
+# How long a merchant's check goes without the ledger's answer before it asks again.
+_UNANSWERED_FOR_S = 60.0
 
 
 class CatchUp:
@@ -38,6 +40,8 @@ class CatchUp:
         self.has_asked_ledger = asyncio.Event()
         self._searching = asyncio.Lock()
         self._search_due = 0.0
+        self._refreshing = asyncio.Lock()
+        self._refresh_due = 0.0
         self._watcher = asyncio.create_task(self._watch_ledger())
 
     async def close(self) -> None:
@@ -77,18 +81,28 @@ class CatchUp:
                 await asyncio.gather(*map(self.learn_from, members))
                 self._search_due = time.monotonic() + _ASK_LEDGER_AGAIN_AFTER_S
 
+    async def refresh_if_due(self, members: list[Server]) -> None:
+        """Asks the ledger, or else the members, unless that has just been done."""
+        async with self._refreshing:
+            if time.monotonic() < self._refresh_due:
+                return
+            if any(await asyncio.gather(*(self._answers(it.call_once) for it in self._ledgers()))):
+                self._refresh_due = time.monotonic() + _ASK_LEDGER_EVERY_S
+                return
+            await asyncio.gather(*(self._answers(it.call) for it in members))
+            self._refresh_due = time.monotonic() + _UNANSWERED_FOR_S
+
+    async def _answers(self, call: Callable[..., Awaitable[ClosingsResponse]]) -> bool:
+        """Asks from the pinned epoch on, since only that shows a rival of a proof that is held."""
+        with suppress(Refusal):
+            await self._ask(call, self._committees.pinned.epoch)
+            return True
+        return False
+
     async def ask_everyone(
         self, members: list[Server], until: Callable[[Committee], bool] | None = None
     ) -> None:
-        """Asks from the pinned epoch on, since only that shows a rival of a proof that is held."""
-
-        async def answers(server: Server) -> bool:
-            with suppress(Refusal):
-                await self._ask(server.call, self._committees.pinned.epoch)
-                return True
-            return False
-
-        calls = [asyncio.create_task(answers(it)) for it in (*self._ledgers(), *members)]
+        calls = [asyncio.create_task(self._answers(it.call)) for it in (*self._ledgers(), *members)]
         is_answered = False
         try:
             for call in asyncio.as_completed(calls):

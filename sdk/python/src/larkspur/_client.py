@@ -20,6 +20,7 @@ from ._ethereum import EthereumNode
 from ._evidence import Claim, Evidence, Opening
 from ._excerpt import Excerpt
 from ._feed import Feed, Start
+from ._fork import claim_grpc
 from ._ledger import (
     NO_SIGNATURE,
     AbsenceProof,
@@ -46,6 +47,8 @@ from .v1 import common_pb2, ledger_pb2, member_pb2
 T = TypeVar("T")
 
 _POLL_S = 0.25
+# An older pre-confirmation of an epoch that has closed may have been forged with retired keys.
+_RECENT_MS = 300_000
 _MAX_SENDERS = 100
 _MAX_SETTLE_HEIGHTS = 256
 # It doubles with each look-up that finds nothing.
@@ -63,6 +66,7 @@ class Client:
     """
 
     def __init__(self, committee: Committee | Committees, options: Options | None = None) -> None:
+        claim_grpc()
         self.options = options = options or Options()
         self.verifier = Verifier(committee)
         self.committees = self.verifier.committees
@@ -376,8 +380,32 @@ class Client:
     ) -> Paid:
         """`Verifier.payment`, with any closing proofs fetched, and the Ethereum node asked.
 
-        A `Refusal`, or the code `wrong_epoch`, says nothing against the proof.
+        A pre-confirmation by a retired committee must be recent, or settled. A `Refusal`, or the
+        code `wrong_epoch`, says nothing against the proof.
         """
+        if not claimed_round(proof):
+            members = self._members
+            await self._catch_up.refresh_if_due([members.servers[it] for it in members.current()])
+        paid = await self._verify_own(proof, sender, payload, transaction)
+        if not isinstance(held := paid.proof, Preconfirmation):
+            return paid
+        header = held.certified.header
+        is_old = time.time() * 1000 - header.log_time_ms >= _RECENT_MS
+        try:
+            if (
+                is_old
+                and header.epoch < self.committee.epoch
+                and not all(await self.settle([held]))
+            ):
+                raise Refusal("pending", "its committee has retired, and it has not settled")
+        except SafetyViolation as violation:
+            raise Invalid("mismatch", "the ledger has settled another log") from violation
+        return paid
+
+    async def _verify_own(
+        self, proof: bytes, sender: bytes | None, payload: bytes, transaction: bytes | None
+    ) -> Paid:
+        """The same for a proof that no stranger can have made with retired keys."""
         claimed = claimed_round(proof)
         verify = partial(
             self.verifier.payment,

@@ -26,6 +26,7 @@ _CANCELLED = b"cancelled\n"
 _PAUSE_S = 1.0
 # The bounds on how long `pay` leaves a transaction to the members. A change of leader takes less.
 _LEAST_PATIENCE_S, _MOST_PATIENCE_S = 3.0, 15.0
+_BAD_LIFETIME = "lifetime_ms must be from 1 to the network's max_lifetime_ms"
 _ATTEMPT = re.compile(r"((?:[0-9a-f]{2})+)\.([0-9]+)\.lktx")
 
 
@@ -76,8 +77,8 @@ class Wallet:
     ) -> None:
         if lifetime_ms is None:
             lifetime_ms = default_lifetime_ms(client.committee)
-        if not 0 < lifetime_ms <= client.committee.parameters.max_lifetime_ms:
-            raise ValueError("lifetime_ms must be from 1 to the network's max_lifetime_ms")
+        if lifetime_ms <= 0:
+            raise ValueError(_BAD_LIFETIME)
         self._client, self._sender, self._lifetime_ms = client, sender, lifetime_ms
         self._files = Directory(directory)
         self._proofs = SavedProofs(self._files, client.verifier)
@@ -244,7 +245,11 @@ class Wallet:
 
     async def _sign(self, payload: bytes, salt: int, call: _Call, deadline: float) -> bytes:
         def fits(committee: Committee) -> bool:
-            return len(payload) <= committee.parameters.max_payload_bytes
+            limits = committee.parameters
+            return (
+                len(payload) <= limits.max_payload_bytes
+                and self._lifetime_ms <= limits.max_lifetime_ms
+            )
 
         if not fits(self._client.committee):
             self._proofs.exchange_closings()
@@ -253,6 +258,8 @@ class Wallet:
             with suppress(Refusal, TimeoutError):
                 async with asyncio.timeout_at(deadline):
                     await self._client.refresh_committees(until=fits)
+        if self._lifetime_ms > self._client.committee.parameters.max_lifetime_ms:
+            raise ValueError(_BAD_LIFETIME)
         expiry_ms = _now_ms() + self._lifetime_ms
         return self._sender.sign(
             self._client.committee,
@@ -285,9 +292,7 @@ class Wallet:
         """For proofs that the directory lacks the means to check, as one of 0.2.0 does."""
         for proof in proofs:
             with suppress(Invalid, Refusal):
-                paid = await self._client.verify_payment(
-                    proof, sender=None, payload=saved.payload, transaction=saved.encoded
-                )
+                paid = await self._client._verify_own(proof, None, saved.payload, saved.encoded)
                 if paid.transaction.id == saved.id:
                     return paid
         return None
