@@ -100,8 +100,8 @@ async fn open<T: Item>(
         }
         Source::Ledger => (&roster.ledger_url, roster.ledger_channel.clone()),
     };
-    // Only the whole batch shows that nothing is left out.
-    let is_follower = false;
+    // Only followers pick senders' entries out. From any other source, the feed does that itself.
+    let is_follower = source != Source::Ledger && !client.network.options.follower_urls.is_empty();
     let chosen = &senders.as_ref().filter(|_| is_follower).map(Senders::encoded);
     let call = |request| async move {
         let channel = match is_striped || is_apart {

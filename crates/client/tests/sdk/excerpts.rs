@@ -25,21 +25,3 @@ fn any_choice_of_entries_decodes_to_their_own_paths() {
         }
     }
 }
-
-/// A batch of 32 ms at 40,000 payments a second, of which none is chosen.
-#[test]
-#[ignore = "a measurement"]
-fn what_a_complete_excerpt_costs() {
-    use larkspur_proof::codec::Codec as _;
-    let fixture = larkspur_proof::fixtures::Fixture::new(4);
-    let all = Vec::from_iter((0..1_280).map(|salt| fixture.transaction(salt, 9)));
-    let whole = fixture.log().append(1, all).to_bytes();
-    let chosen = larkspur_client::Senders::new([fixture.ledger.public()]).unwrap();
-    let pick = || {
-        let began = std::time::Instant::now();
-        let batch = larkspur_proof::Batch::from_bytes(whole.clone()).unwrap();
-        let bytes = larkspur_client::Excerpt::of(&batch, &chosen).to_bytes().len();
-        (began.elapsed(), bytes)
-    };
-    println!("whole: {} bytes; excerpt: {:?}", whole.len(), (0..50).map(|_| pick()).min());
-}
