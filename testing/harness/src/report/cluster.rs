@@ -1,9 +1,6 @@
 //! What the runners' event logs add to a report: the faults, and what the processes did and used.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    ops::Range,
-};
+use std::{collections::BTreeMap, ops::Range};
 
 use larkspur_proof::MemberId;
 use serde::Serialize;
@@ -16,7 +13,7 @@ use super::{
 use crate::{
     Error,
     events::{Event, Measured, Node, Plan, Played, STAGE_METRIC, What},
-    faults::{self, Target},
+    faults::{self, Action, Target},
 };
 
 /// A member counts the views that it enters under this name, with their leader as a label.
@@ -110,18 +107,18 @@ impl<'a> Events<'a> {
         processes::judge_recovery(self.plan, &self.events, violations)
     }
 
-    /// When no quorum was up, from the start of the load.
+    /// When more than f members were faulty, from the start of the load. Each span lasts until a quorum
+    /// is up. A member that was only killed, and runs again, helps to begin none.
     pub(super) fn beyond_f_ms(&self) -> Vec<Range<u64>> {
-        let (mut up, mut spans, mut since_ms) = (BTreeSet::new(), Vec::new(), Some(0));
+        let (mut states, mut spans, mut since_ms) = (BTreeMap::new(), Vec::new(), Some(0));
         for event in self.events.iter().filter(|event| event.node != Node::Ledger) {
-            match event.what {
-                What::Up => up.insert(event.node),
-                What::Boot | What::Down { .. } | What::Exit { .. } => up.remove(&event.node),
-                _ => continue,
-            };
-            if up.len() < self.plan.quorum {
+            let state = states.entry(event.node).or_insert(State::Faulty);
+            *state = state.after(&event.what);
+            let is_quorum =
+                |least| states.values().filter(|&&it| it >= least).count() >= self.plan.quorum;
+            if !is_quorum(State::Restarted) {
                 since_ms.get_or_insert(self.run_ms(event));
-            } else {
+            } else if is_quorum(State::Up) {
                 spans.extend(since_ms.take().map(|since_ms| since_ms..self.run_ms(event)));
             }
         }
@@ -257,6 +254,30 @@ impl<'a> Events<'a> {
     }
 }
 
+/// How far a member is from doing its part.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+enum State {
+    Faulty,
+    /// It has met no other fault since it was up.
+    Killed,
+    Restarted,
+    Up,
+}
+
+impl State {
+    fn after(self, what: &What) -> Self {
+        match what {
+            What::Up => Self::Up,
+            What::Start if self == Self::Killed => Self::Restarted,
+            What::Down { why } if self != Self::Faulty && why == Action::Kill.name() => {
+                Self::Killed
+            }
+            What::Boot | What::Down { .. } | What::Exit { .. } => Self::Faulty,
+            _ => self,
+        }
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -318,5 +339,20 @@ mod tests {
             events.push(Event { at_ms: START_MS + ms, node: Node::Member(MemberId(m)), what });
         }
         assert_eq!(Events::of_run(&events, START_MS).unwrap().beyond_f_ms(), [0..0, 300..700]);
+    }
+
+    #[test]
+    fn a_member_that_runs_again_on_its_own_disk_does_not_excuse_the_next_fault() {
+        for (why, excused) in [("kill", None), ("wipe", Some(300..700))] {
+            let mut events = run_with("100,kill,1,", 1);
+            let down = || What::Down { why: why.into() };
+            let story =
+                [(100, 1, down()), (200, 1, What::Start), (300, 2, down()), (700, 1, What::Up)];
+            for (ms, m, what) in story {
+                events.push(Event { at_ms: START_MS + ms, node: Node::Member(MemberId(m)), what });
+            }
+            let spans = Events::of_run(&events, START_MS).unwrap().beyond_f_ms();
+            assert_eq!(spans.get(1), excused.as_ref(), "{why}");
+        }
     }
 }
