@@ -88,6 +88,12 @@ impl Peers {
         *longest_ms = longest_ms.map(|ms| ms.min(ABSENT_MS) * 7 / 8).max(Some(trip_ms));
     }
 
+    /// The shortest round trip over the present link, or 0 if none has been measured.
+    pub fn least_trip_ms(&self, member: MemberId) -> u64 {
+        let peer = &self.peers[member.index()];
+        peer.round_trip_ms.map_or(0, |_| peer.least_trip_ms)
+    }
+
     /// It has proposed bundles.
     pub fn expect_heartbeats(&mut self, member: MemberId, now_ms: u64) {
         self.peers[member.index()].beats_until_ms = now_ms + heartbeat::EXPECTED_MS;
