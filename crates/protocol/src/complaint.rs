@@ -13,7 +13,8 @@ pub struct Complaint {
     pub down: MemberSet,
     /// The members that are silent, or whose answers to a ping are overdue (T9).
     pub suspected: MemberSet,
-    /// The last view in which the sender abstains after its start (R12), unless that has ended.
+    /// The last view in which the sender abstains after its start (R12), or that it has voted to skip (V1),
+    /// unless that has ended.
     pub abstains_through: Option<View>,
 }
 

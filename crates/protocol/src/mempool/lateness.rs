@@ -23,12 +23,12 @@ pub struct Lateness {
 
 impl Lateness {
     /// Patience is twice the lateness of f+1 lanes, as others may be later.
-    pub fn review(&mut self, cx: &Context, lanes: &[PooledLane], sent_since_ms: u64) {
+    pub fn review(&mut self, cx: &Context, lanes: &[PooledLane]) {
         let now_ms = cx.clock.now_ms;
         let heard = cx.peers.heard();
         let late = heard.iter().filter_map(|id| lanes[id.index()].awaited_since_ms());
         let late_ms =
-            nth_highest(late.map(|ms| now_ms.saturating_sub(ms.max(sent_since_ms))), cx.committee.max_faulty() + 1).unwrap_or(0);
+            nth_highest(late.map(|ms| now_ms - ms), cx.committee.max_faulty() + 1).unwrap_or(0);
         let peak_ms = MOST_MS.min(2 * late_ms);
         if peak_ms > self.patience_ms(now_ms) {
             *self = Self { peak_ms, at_ms: now_ms };

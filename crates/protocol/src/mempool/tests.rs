@@ -302,6 +302,29 @@ fn only_more_than_f_late_lanes_make_a_member_wait_longer_for_bundles() {
     }
 }
 
+/// Its peers withheld their first bundles while it was behind (R11), and one has now sent its second.
+#[test]
+fn a_member_that_the_quorum_needs_does_not_wait_for_a_bundle_that_was_passed_over() {
+    let ((mut member, peers), mut sender) = (with_large_round(), Member::leader_of(2));
+    let cursor = Cursor { incarnation: 1, sequence: 0 };
+    let name = |&lane: &MemberId| BundleRef { lane, cursor, ..BundleRef::default() };
+    for &peer in &peers {
+        let said =
+            Acknowledgements { held: peers.iter().map(name).collect(), ..Default::default() };
+        member.mempool.on_acknowledgements(&member.cx, &member.safety, peer, said);
+    }
+    member.set_time(100);
+    let Member { cx, safety, mempool, .. } = &mut member;
+    mempool.review_window(cx, safety, 0, 0);
+    mempool.pool.insert(Arc::new(sender.safety.sign_bundle(cursor.next(), &[])), 100);
+    let others = Vec::from_iter(peers.iter().copied().filter(|&it| it != sender.cx.me));
+    let waits_ms = [others[0], others[1]].map(|unable| {
+        cx.peers.set_able(unable, false, 100);
+        [sender.cx.me, others[2]].map(|lane| mempool.patience_for_ms(cx, &name(&lane)))
+    });
+    assert_eq!(waits_ms, [[200, 200], [0, 200]]);
+}
+
 /// Every voter writes a block's bundles to its disk (V7), and keeps them at least until the history bound (R18).
 #[test]
 #[should_panic(expected = "members write a lane's copies to disk")]

@@ -41,14 +41,13 @@ pub struct Withholding {
     repeats: Option<Repeat>,
     /// When it was last too far behind to follow consensus.
     outrun_ms: u64,
-    lacked: u64,
     /// When bundles could first come again: a round trip after it last asked for them.
     resumed_ms: Option<u64>,
 }
 
 impl Withholding {
     pub fn new(size: usize) -> Self {
-        Self { peers: vec![Peer::default(); size], repeats: None, outrun_ms: 0, lacked: 0, resumed_ms: None }
+        Self { peers: vec![Peer::default(); size], repeats: None, outrun_ms: 0, resumed_ms: None }
     }
 
     /// Says that this member is behind, from when it lacks many batches until it has caught up.
@@ -59,11 +58,7 @@ impl Withholding {
                 self.repeats.get_or_insert_default();
             }
         }
-        let lacked = safety.awaited_height().0.saturating_sub(safety.log().last().height.0);
-        if !is_caught_up(safety) || (crate::knob(6) > 0 && lacked + crate::knob(6) <= self.lacked) {
-            (self.outrun_ms, self.lacked) = (cx.clock.now_ms, lacked);
-        }
-        let close = CLOSE_BATCHES - crate::knob(8) + batches_made_in(cx.round_trip_ms);
+        let close = CLOSE_BATCHES + batches_made_in(cx.round_trip_ms);
         let is_over = |_: &mut Repeat| {
             is_caught_up(safety)
                 && (!is_behind_by(safety, close) || cx.clock.passed(self.outrun_ms, CLOSING_MS))
@@ -74,12 +69,6 @@ impl Withholding {
         } else if self.repeats.as_mut().is_some_and(|it| it.due(&cx.clock, cx.tuning.timeout_ms)) {
             cx.outbox.send(Recipient::All, NonVoting::Behind(true));
         }
-    }
-
-    /// Since when bundles have been able to come. That is never, while they are withheld.
-    pub fn resumed_ms(&self) -> u64 {
-        if crate::knob(2) == 0 { return 0; }
-        if self.repeats.is_some() { u64::MAX } else { self.resumed_ms.unwrap_or(0) }
     }
 
     /// Whether all that it hears now left its peers while they withheld their bundles.

@@ -7,6 +7,7 @@ mod held_starts;
 mod joining;
 mod lost_quorum;
 mod requests;
+mod route;
 
 pub use fetcher::{Fetcher, serve_blocks, serve_contents};
 pub use held_starts::HeldStarts;

@@ -95,8 +95,7 @@ fn confirmed_with_a_far_member(seed: u64, faults: &[Fault]) -> usize {
 
 /// Member 1 answers pings, so a quorum seems near, but every quorum needs member 3.
 #[test]
-#[should_panic(expected = "it costs more than a dead member")]
-fn known_issue_a_member_that_answers_pings_and_does_not_vote_throttles_a_far_flung_committee() {
+fn a_member_that_answers_pings_and_does_not_vote_throttles_a_far_flung_committee() {
     assert_eq!(confirmed_with_a_far_member(0, &[Fault::Death]), 30_000);
     let withheld = [Kind::Acknowledgement, Kind::Vote].map(|kind| Fault::Mute(Some(kind)));
     for seed in 0..24 {

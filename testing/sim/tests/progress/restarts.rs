@@ -153,10 +153,9 @@ fn a_start_during_a_handover_costs_no_early_certificates() {
     assert!(all > 1_000 && 200 * late < all, "{late} of {all}");
 }
 
-/// The log waits for its oldest run, which is asked of another peer only after a second (R10).
+/// The log waits for its oldest run, which was once asked of another peer only after a second (R10).
 #[test]
-#[should_panic(expected = "one late run held up the committee")]
-fn known_issue_one_late_run_of_batches_keeps_a_needed_member_behind_for_a_second() {
+fn one_late_run_of_batches_keeps_a_needed_member_behind_for_a_second() {
     let mut scenario = swapping(0);
     scenario.faults[1].at_ms = 2_800;
     let prompt_ms = longest_gap_ms(&scenario);
@@ -165,4 +164,45 @@ fn known_issue_one_late_run_of_batches_keeps_a_needed_member_behind_for_a_second
     let gap_ms =
         longest_gap_ms(&scenario.with(2_000, 800, &source, Fault::Mute(Some(Kind::Fetched))));
     assert!(gap_ms < 400, "one late run held up the committee for {gap_ms} ms");
+}
+
+/// Three members return within 240 ms after 3 s away, and three others crash while they catch up.
+#[test]
+fn members_that_are_needed_while_they_catch_up_keep_no_client_waiting_for_a_second() {
+    let gap_ms = |seed| {
+        let mut scenario = swapping(seed);
+        let returning = scenario.leaders([3, 4, 5]);
+        scenario.faults[1].at_ms += 200 + 50 * seed;
+        scenario.faults[1].for_ms -= 200 + 50 * seed;
+        for (nth, member) in (0..).zip(returning) {
+            scenario = scenario.with(1_000, 3_000 + 120 * nth, &[member], CRASH);
+        }
+        scenario.faults.swap_remove(0);
+        longest_gap_ms(&scenario)
+    };
+    let gaps_ms = Vec::from_iter((0..4).map(gap_ms));
+    assert!(gaps_ms.iter().all(|&ms| ms < 1_000), "{gaps_ms:?}");
+}
+
+/// The first view's last block skips three leaders, and gets no QC. They come back, but its voters sit
+/// out their views (V1), and say so (T8).
+#[test]
+fn views_that_a_failed_handover_skipped_do_not_cost_a_deadline_each() {
+    let mut calm = Scenario::continent(0, 10, 5);
+    (calm.traffic.gap_ms, calm.tuning.term_ms) = (5, 2_000);
+    let (skipped, all) = (calm.leaders([2, 3, 4]), Vec::from_iter(0..10));
+    let scenario = calm.with(1_500, 750, &skipped, Fault::LinksDown).with(
+        2_000,
+        400,
+        &all,
+        Fault::Deaf(Some(Kind::Vote)),
+    );
+    let outcome = play(&scenario);
+    let next_view = outcome.published.values().map(|it| it.header.view.0).find(|&it| it > 1);
+    assert_eq!(next_view, Some(5), "the views were not skipped");
+    let lost_ms = first_view_change_ms(&scenario);
+    assert!(
+        (400..1_200).contains(&lost_ms),
+        "the next view began {lost_ms} ms after the last block"
+    );
 }
