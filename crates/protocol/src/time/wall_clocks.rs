@@ -8,8 +8,8 @@
 //! an error sees no jump, so it marks its time as unconfirmed until something confirms its clock. Such
 //! times can only put another member's time back, so they never help log time forward.
 //!
-//! The ledger's clock is a second opinion. It can begin a doubt at a start, and can end one. So a wrong
-//! one costs at most the time of a doubt.
+//! The ledger's clock is a second opinion, and may be wrong, so no member ever goes by it. It can make a
+//! member wait at its start, and can confirm a jump of a clock that log time does not support.
 
 use std::cmp::Reverse;
 
@@ -80,6 +80,8 @@ pub struct WallClocks {
     doubted_since_ms: Option<u64>,
     /// The ledger's clock as it last told it, as a `zero_ms`.
     ledger_ms: Option<i128>,
+    /// The first that it told, unless that was behind the log.
+    first_ledger_ms: Option<i128>,
     started_ms: Option<u64>,
     /// Whether log time or f+1 others have confirmed the clock since the start, or it has lasted.
     has_settled: bool,
@@ -100,6 +102,7 @@ impl WallClocks {
             believed_ms: None,
             doubted_since_ms: None,
             ledger_ms: None,
+            first_ledger_ms: None,
             started_ms: None,
             has_settled: false,
             asks: Repeat::default(),
@@ -110,15 +113,20 @@ impl WallClocks {
         self.log_ms = zero_ms(Now { steady_ms: now_ms, unix_ms: log_time_ms });
     }
 
-    /// A clock that nothing has confirmed since the start has jumped if it is far ahead of the ledger's.
     /// A ledger that is behind the log is itself slow.
     pub fn note_ledger_time(&mut self, unix_ms: u64, log_time_ms: u64, now_ms: u64) {
         let ledger_ms = zero_ms(Now { steady_ms: now_ms, unix_ms });
         let is_first = self.ledger_ms.replace(ledger_ms).is_none();
         let is_slow = i128::from(unix_ms) + MAX_JUMP_MS < log_time_ms.into();
-        if is_first && !self.has_settled && !is_slow {
-            self.believed_ms = Some(self.believed_ms.map_or(ledger_ms, |ms| ms.min(ledger_ms)));
+        if is_first && !is_slow {
+            self.first_ledger_ms = Some(ledger_ms);
         }
+    }
+
+    /// Whether this time is far ahead of the ledger's, and nothing has confirmed the clock since the start.
+    /// Either may be wrong, so the member then neither proposes nor votes.
+    pub fn is_disputed(&self, now: Now) -> bool {
+        !self.has_settled && self.first_ledger_ms.is_some_and(|ms| ms + MAX_JUMP_MS < zero_ms(now))
     }
 
     /// Believes this member's own clock, unless it has jumped ahead only lately.
@@ -157,7 +165,15 @@ impl WallClocks {
         let is_below = |known_ms: i128| known_ms + MAX_JUMP_MS < own_ms;
         self.believed_ms.is_some_and(is_below)
             && self.confirmed_ms.is_none_or(is_below)
-            && self.ledger_ms.is_none_or(|ms| (ms - own_ms).abs() > MAX_JUMP_MS)
+            && !self.is_corrected(own_ms)
+    }
+
+    /// Whether a clock that was unconfirmed, or behind the log, has jumped to the ledger's time. The
+    /// ledger confirms no other jump, as it may have restarted with the same wrong time source.
+    fn is_corrected(&self, own_ms: i128) -> bool {
+        let was_slow = self.believed_ms.is_some_and(|ms| ms + MAX_JUMP_MS < self.log_ms);
+        (was_slow || !self.has_settled)
+            && self.ledger_ms.is_some_and(|ms| (ms - own_ms).abs() <= MAX_JUMP_MS)
     }
 
     /// This member's wall clock, or what it would show without a jump that is in doubt.
@@ -167,9 +183,12 @@ impl WallClocks {
     }
 
     /// What it tells its peers. f+1 members that started during a jump would end everyone's doubt.
-    /// An empty log, whose time is 0, gives no reason to doubt a clock.
+    /// An empty log, whose time is 0, gives no reason to doubt a clock, though the ledger may.
     pub fn reported_ms(&self, now: Now, log_time_ms: u64) -> u64 {
-        self.own_ms(now) | if self.has_settled || log_time_ms == 0 { 0 } else { UNCONFIRMED }
+        let unix_ms = self.own_ms(now);
+        let is_confirmed =
+            self.has_settled || (log_time_ms == 0 && !self.is_disputed(Now { unix_ms, ..now }));
+        unix_ms | if is_confirmed { 0 } else { UNCONFIRMED }
     }
 
     /// Whether it is time to ask everyone again.
@@ -292,17 +311,35 @@ mod tests {
     #[test]
     fn a_ledger_whose_clock_is_wrong_holds_a_member_back_for_one_doubt_at_most() {
         let (old, new) = (NOON_MS - HOUR_MS, NOON_MS);
-        // The ledger's time, log time, and what the member goes by at first.
-        for (ledger_ms, log_ms, first_ms) in [(old, old, old), (0, old, new), (u64::MAX, old, new)]
+        // The ledger's time, log time, and whether the member waits at first.
+        for (ledger_ms, log_ms, waits) in
+            [(old, old, true), (0, old, false), (u64::MAX, old, false)]
         {
             let mut clocks = WallClocks::new(&Fixture::new(4).committee);
             clocks.note_log_time(log_ms, 0);
-            for (steady_ms, from_ms) in [(0, first_ms), (DOUBT_MS, new), (DOUBT_MS + 1, new)] {
+            for (steady_ms, waits) in [(0, waits), (DOUBT_MS, false), (DOUBT_MS + 1, false)] {
                 let now = Now { steady_ms, unix_ms: new + steady_ms };
                 clocks.note_ledger_time(ledger_ms.saturating_add(steady_ms), log_ms, steady_ms);
                 clocks.watch_own(&Clock::new(now));
-                assert_eq!(clocks.own_ms(now), from_ms + steady_ms);
+                assert_eq!(clocks.own_ms(now), now.unix_ms, "it goes by the ledger's clock");
+                assert_eq!(clocks.is_disputed(now), waits);
             }
+        }
+    }
+
+    /// The ledger shares the time source, and has restarted, so it has seen no jump.
+    #[test]
+    fn the_ledger_does_not_confirm_a_jump_of_a_clock_that_agreed_with_log_time() {
+        for (before_ms, after_ms) in [(NOON_MS, NOON_MS), (NOON_MS - HOUR_MS, NOON_MS + HOUR_MS)] {
+            let mut clocks = WallClocks::new(&Fixture::new(4).committee);
+            let [before, jumped] =
+                [before_ms, NOON_MS + HOUR_MS].map(|unix_ms| Now { steady_ms: 0, unix_ms });
+            clocks.note_log_time(NOON_MS, 0);
+            for (ledger_ms, now) in [(NOON_MS, before), (jumped.unix_ms, jumped)] {
+                clocks.note_ledger_time(ledger_ms, NOON_MS, 0);
+                clocks.watch_own(&Clock::new(now));
+            }
+            assert_eq!(clocks.own_ms(jumped), after_ms);
         }
     }
 
