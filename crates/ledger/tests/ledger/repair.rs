@@ -406,8 +406,8 @@ async fn known_issue_forcing_waits_for_settled_batches_that_both_directories_hav
 }
 
 #[tokio::test]
-#[should_panic(expected = "a start still loads the batch's expired ids")]
-async fn known_issue_the_ids_of_a_lost_and_repaired_batch_stay_in_memory() {
+#[should_panic(expected = "a start still reads the batch")]
+async fn known_issue_every_start_reads_each_repaired_batch() {
     let expiry_ms = now_ms() - 60_000;
     let (mut ledger, mut log, lost) = without_its_batch(expiry_ms).await;
     let mut batches = vec![lost, log.append(2, vec![ledger.fixture.transaction(1, expiry_ms)])];
@@ -426,6 +426,6 @@ async fn known_issue_the_ids_of_a_lost_and_repaired_batch_stay_in_memory() {
     ledger.start().unwrap();
     assert!(
         !failing.has_struck() || !ledger.file("data/set-aside").exists(),
-        "a start still loads the batch's expired ids"
+        "a start still reads the batch"
     );
 }

@@ -45,6 +45,11 @@ impl Flushed {
         crc32fast::hash(&Vec::from_iter(clipped).to_bytes()).max(1).to_be_bytes()
     }
 
+    /// Whether it still has this very run, and not one that has replaced it.
+    pub fn has(&self, run: &Run) -> bool {
+        self.runs.iter().any(|it| it.id == run.id)
+    }
+
     pub fn lists(&self, number: u64) -> bool {
         self.runs.binary_search_by_key(&number, |run| run.number).is_ok()
     }

@@ -135,6 +135,16 @@ impl Shard {
         true
     }
 
+    pub fn remove(&mut self, Key { scrambled, bucket }: Key) {
+        let Some(table) = self.buckets.get_mut(&bucket) else { return };
+        if let Ok(entry) = table.find_entry(table_hash(scrambled), |entry| entry.0 == scrambled) {
+            entry.remove();
+        }
+        if table.is_empty() {
+            self.buckets.remove(&bucket);
+        }
+    }
+
     /// How many ids expire before the watermark, whatever their index.
     pub fn expired(&self, watermark: Watermark) -> usize {
         self.buckets.range(..watermark.end_bucket()).map(|(_, table)| table.len()).sum()

@@ -1,5 +1,5 @@
 //! A run: a file of ids, sorted by key, in pages that each have a checksum. It is derived from
-//! the log, and is only ever written again to repair it.
+//! the log, and is only ever written again to repair it, or to add the ids of a repaired batch.
 
 use std::{
     fs::{self, File},
@@ -31,6 +31,9 @@ const WRITE_BYTES: usize = 64 * PAGE_BYTES;
 /// Where a run is written again, before it takes the place of the old file.
 const REWRITTEN: &str = "run.next";
 
+const FILLER: Slot =
+    Slot { key: Key { scrambled: [u64::MAX; 2], bucket: u64::MAX }, index: u64::MAX };
+
 /// Zeros if a run's file has the ids of every batch. If it was rebuilt without excluded batches,
 /// this names the list of them that the manifest had then (W14).
 pub type Omission = [u8; 4];
@@ -40,7 +43,7 @@ pub type Omission = [u8; 4];
 pub struct Run {
     pub number: u64,
     /// Random, and on every page. No other run has it, in this store or in another (W14).
-    id: [u8; 16],
+    pub(super) id: [u8; 16],
     slots: u64,
     first_bucket: u64,
     pub last_bucket: u64,
@@ -64,6 +67,42 @@ codec_of_fields!(Run {
 });
 
 impl Run {
+    fn empty(number: u64, from: Watermark, to: Watermark) -> Self {
+        Self {
+            number,
+            id: rand::random(),
+            slots: 0,
+            first_bucket: u64::MAX,
+            last_bucket: 0,
+            first_index: u64::MAX,
+            last_index: 0,
+            from,
+            to,
+        }
+    }
+
+    fn count(&mut self, slot: Slot) {
+        self.slots += 1;
+        self.first_bucket = self.first_bucket.min(slot.key.bucket);
+        self.last_bucket = self.last_bucket.max(slot.key.bucket);
+        self.first_index = self.first_index.min(slot.index);
+        self.last_index = self.last_index.max(slot.index);
+    }
+
+    /// Writes a new run of at least one slot, which atomically takes the place of any of that number.
+    pub fn replace(
+        directory: &Directory,
+        number: u64,
+        (from, to): (Watermark, Watermark),
+        mut slots: Vec<Slot>,
+    ) -> Result<Self, Error> {
+        slots.sort_unstable_by_key(|slot| slot.key);
+        slots.dedup_by_key(|slot| slot.key);
+        let mut run = Self::empty(number, from, to);
+        slots.iter().for_each(|&slot| run.count(slot));
+        run.rewrite(directory, slots, Omission::default()).map(|()| run)
+    }
+
     pub fn may_have(&self, key: Key) -> bool {
         (self.first_bucket..=self.last_bucket).contains(&key.bucket)
     }
@@ -97,6 +136,15 @@ impl Run {
         Ok(self.pages() * PAGE_BYTES as u64)
     }
 
+    pub fn slots(&self, directory: &Directory) -> Result<Vec<Slot>, Error> {
+        let ((file, path), mut slots) = (self.open(directory)?, Vec::new());
+        for page in 0..self.pages() {
+            slots.extend(self.read_page(&file, &path, page)?);
+        }
+        slots.retain(|slot| slot.key != FILLER.key);
+        Ok(slots)
+    }
+
     /// Reads the first page. It fails if the file is missing, is too short, or is not this run's.
     pub fn omission(&self, directory: &Directory) -> Result<Omission, Error> {
         let (file, path) = self.open(directory)?;
@@ -121,8 +169,6 @@ impl Run {
         mut slots: Vec<Slot>,
         omission: Omission,
     ) -> Result<(), Error> {
-        const FILLER: Slot =
-            Slot { key: Key { scrambled: [u64::MAX; 2], bucket: u64::MAX }, index: u64::MAX };
         let most = self.last_index.saturating_sub(self.first_index).saturating_add(1);
         if !(slots.len() as u64..=most).contains(&self.slots) {
             let path = directory.numbered(Kind::Run, self.number);
@@ -199,17 +245,7 @@ impl<'a> RunWriter<'a> {
         from: Watermark,
         to: Watermark,
     ) -> Result<Self, Error> {
-        let run = Run {
-            number,
-            id: rand::random(),
-            slots: 0,
-            first_bucket: u64::MAX,
-            last_bucket: 0,
-            first_index: u64::MAX,
-            last_index: 0,
-            from,
-            to,
-        };
+        let run = Run::empty(number, from, to);
         Self::at(directory, directory.numbered(Kind::Run, number), run)
     }
 
@@ -220,12 +256,7 @@ impl<'a> RunWriter<'a> {
 
     /// Keys must rise.
     pub fn push(&mut self, slot: Slot) -> Result<(), Error> {
-        let run = &mut self.run;
-        run.slots += 1;
-        run.first_bucket = run.first_bucket.min(slot.key.bucket);
-        run.last_bucket = run.last_bucket.max(slot.key.bucket);
-        run.first_index = run.first_index.min(slot.index);
-        run.last_index = run.last_index.max(slot.index);
+        self.run.count(slot);
         self.page.extend_from_slice(encode(slot).as_flattened());
         if self.page.len() == LABEL_AT { self.end_page() } else { Ok(()) }
     }

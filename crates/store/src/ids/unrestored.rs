@@ -20,6 +20,10 @@ impl Unrestored {
         self.by_expiry.insert((last_expiry_ms, height));
     }
 
+    pub fn contains(&self, height: Height) -> bool {
+        self.last_expiry_ms.contains_key(&height)
+    }
+
     /// Says whether the batch was here.
     pub fn remove(&mut self, height: Height) -> bool {
         self.last_expiry_ms.remove(&height).is_some_and(|ms| self.by_expiry.remove(&(ms, height)))

@@ -6,6 +6,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use larkspur_chain::{Record, Source};
 use larkspur_proof::{Batch, Height, Transaction};
 use larkspur_store::{Opening, Options, Outline, Store};
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
@@ -130,6 +131,46 @@ fn a_damaged_run_is_rebuilt_without_a_batch_that_nobody_can_repair() {
     assert_eq!(store.ids.get(lost.id()).unwrap(), Some(0));
     drop(store);
     assert_eq!(open(&disk, &CHAIN).ids.get(lost.id()).unwrap(), Some(0));
+}
+
+/// Runs are written while some batches are lost. Ids that stayed in memory would need no run.
+#[test]
+fn the_ids_of_repaired_batches_join_the_runs_that_were_written_without_them() {
+    let half = CHAIN.len() / 2;
+    for lost in [0..3, 2..half, 0..CHAIN.len() - 1] {
+        let disk = Disk::new();
+        append(&mut open(&disk, &[]), &CHAIN[..lost.start]);
+        let mut store = open(&disk, &CHAIN[..lost.end]);
+        for batch in &CHAIN[lost.end..] {
+            store.ids.add(batch.header(), &batch.entries);
+            let records =
+                vec![Record::Batch(uncertified(batch), Source::Inline), certificate(batch)];
+            store.writer.commit(&write(records)).unwrap();
+        }
+        drop(store);
+        let assert_has_all = |store: &Store| {
+            for (id, index) in CHAIN.iter().flat_map(ids_of) {
+                assert_eq!(store.ids.get(id).unwrap(), Some(index));
+            }
+        };
+        let runs =
+            || Vec::from_iter(disk.files(".ids").iter().flat_map(|it| fs::read(it).unwrap()));
+        // A slot is two words of the hash, the second of the expiry, and the index.
+        let (id, index) = CHAIN[lost.clone()].iter().flat_map(ids_of).next().unwrap();
+        let slot_end = [id.expiry_ms() / 1_000, index].map(u64::to_be_bytes).concat();
+        let is_in_a_run =
+            || runs().chunks(32).any(|it| it[..16] != [0; 16] && it[16..] == slot_end);
+        assert!(!is_in_a_run());
+
+        let store = open(&disk, &CHAIN);
+        offer(&store, &CHAIN[lost]);
+        assert_has_all(&store);
+        drop(store);
+        assert!(is_in_a_run(), "the ids stay in memory");
+        assert_has_all(&open(&disk, &CHAIN));
+        disk.files(".ids").iter().for_each(|run| fs::remove_file(run).unwrap());
+        assert_has_all(&open(&disk, &CHAIN));
+    }
 }
 
 /// One long-lived transaction in a lost batch makes the store ask about every id for a lifetime.
