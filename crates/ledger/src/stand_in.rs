@@ -30,7 +30,7 @@ use crate::{
     draft::{Draft, StartNumber},
     excerpt::{Excerpt, Wanted},
     seats::{Seat, Seats},
-    witness::{Challenge, Kept, Memory, Seen, optional},
+    witness::{Challenge, Disowning, Kept, Memory, Seen, optional},
 };
 
 /// The most batches in one post. Each costs the ledger a certificate's check, however small it is.
@@ -216,7 +216,7 @@ impl StandIn {
         offer: &Excerpt,
         wait: bool,
     ) -> Result<Result<Witnessed, Wanted>, Refusal> {
-        let Kept { seen, draft, start_number } = self.memory.kept();
+        let Kept { seen, draft: shown_draft, start_number } = self.memory.kept();
         // A ledger that was not reached may be catching up, and must then learn how far the log is.
         let ahead = newest.filter(|newest| !wait || newest.header.round() > seen.number());
         let certified_header = ahead.map(Codec::to_bytes).unwrap_or_default().into();
@@ -227,12 +227,13 @@ impl StandIn {
             wait,
             wanted: Some(self.memory.backup().wanted(absorbed).into()),
             excerpt: (!offer.is_empty()).then(|| offer.encode()),
-            draft: draft.as_ref().map(Codec::to_bytes).unwrap_or_default().into(),
+            draft: shown_draft.as_ref().map(Codec::to_bytes).unwrap_or_default().into(),
             keeps_drafts: true,
         };
         let v1::WitnessResponse {
             newest,
-            disowned,
+            disowned: _,
+            disowning,
             posted_header,
             excerpt,
             wanted,
@@ -249,6 +250,8 @@ impl StandIn {
             start_number.iter().try_for_each(|number| number.verify(&committee))?;
             let (newest, posted) = (Seen::decode(newest)?, optional(posted_header)?);
             newest.verify(&committee)?;
+            let claim = Disowning { shown: &seen, shown_draft: &shown_draft, newest: &newest };
+            let disowned = optional(disowning)?.is_some_and(|it| claim.is_signed(&committee, &it));
             let excerpt = Excerpt::verified(excerpt.unwrap_or_default(), &committee)?;
             let draft = optional::<Draft>(draft)?;
             draft.iter().try_for_each(|draft| draft.verify(&committee))?;

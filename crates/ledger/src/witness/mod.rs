@@ -4,6 +4,7 @@
 
 mod backup;
 mod challenge;
+mod disowning;
 mod memory;
 
 use std::{cmp::Ordering, collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
@@ -18,6 +19,7 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
+pub(crate) use self::disowning::Disowning;
 pub(crate) use self::{
     challenge::Caller,
     memory::{Kept, Seen, optional},
@@ -25,6 +27,7 @@ pub(crate) use self::{
 pub use self::{challenge::Challenge, memory::Memory};
 use crate::{
     StandIn,
+    draft::Draft,
     excerpt::Excerpt,
     stand_in::{Witnessed, off_thread},
 };
@@ -131,12 +134,18 @@ impl Witness {
         // Until its wait after a start is over, the ledger may yet turn out to be an old copy (R19).
         let is_current = matches && answer.is_complete;
         self.posted.send_replace(LastPosted { header: posted.clone(), is_current, clock_ms });
+        // Anyone can give an answer that is only behind, so that erases nothing which the log lacks.
+        let absorbed = newest.as_ref().map_or(Round(0), |it| it.header.round());
+        let (is_behind, kept) = (answer.number() < absorbed, self.ledger.memory().kept());
+        if is_behind && kept.end().round > absorbed {
+            return Ok(false);
+        }
         // The backup first: a draft is released once members show it, and they must hold its transactions.
         let memory = self.ledger.memory().clone();
         off_thread(move || {
             if matches && !disowned {
                 memory.backup().add(excerpt)
-            } else {
+            } else if !is_behind {
                 memory.backup().clear()
             }
             Ok(())
@@ -148,7 +157,12 @@ impl Witness {
                     let seen = kept.seen.merge(answer);
                     // A member whose token is refused gets no draft, and may have been counted for its last.
                     let unreleased = kept.draft.filter(|it| it.end > seen.next_slot());
-                    (seen, draft.or(unreleased))
+                    let is_replay = |it: &Draft| {
+                        unreleased
+                            .as_ref()
+                            .is_some_and(|last| it.end < last.end || it.rank < last.rank)
+                    };
+                    (seen, draft.filter(|it| !is_replay(it)).or(unreleased))
                 }
                 (true, true) => (answer, draft),
                 // What this ledger has signed must not be shown to the true one (G22c).

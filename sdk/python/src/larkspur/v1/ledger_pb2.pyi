@@ -178,7 +178,7 @@ class WitnessRequest(_message.Message):
     def __init__(self, seen: _Optional[_Union[Signed, _Mapping]] = ..., certified_header: _Optional[bytes] = ..., wait: _Optional[bool] = ..., wanted: _Optional[_Union[Wanted, _Mapping]] = ..., excerpt: _Optional[_Union[Excerpt, _Mapping]] = ..., draft: _Optional[bytes] = ..., keeps_drafts: _Optional[bool] = ...) -> None: ...
 
 class WitnessResponse(_message.Message):
-    __slots__ = ("newest", "disowned", "posted_header", "excerpt", "wanted", "draft", "clock_ms")
+    __slots__ = ("newest", "disowned", "posted_header", "excerpt", "wanted", "draft", "clock_ms", "disowning")
     NEWEST_FIELD_NUMBER: _ClassVar[int]
     DISOWNED_FIELD_NUMBER: _ClassVar[int]
     POSTED_HEADER_FIELD_NUMBER: _ClassVar[int]
@@ -186,6 +186,7 @@ class WitnessResponse(_message.Message):
     WANTED_FIELD_NUMBER: _ClassVar[int]
     DRAFT_FIELD_NUMBER: _ClassVar[int]
     CLOCK_MS_FIELD_NUMBER: _ClassVar[int]
+    DISOWNING_FIELD_NUMBER: _ClassVar[int]
     newest: Signed
     disowned: bool
     posted_header: bytes
@@ -193,4 +194,5 @@ class WitnessResponse(_message.Message):
     wanted: Wanted
     draft: bytes
     clock_ms: int
-    def __init__(self, newest: _Optional[_Union[Signed, _Mapping]] = ..., disowned: _Optional[bool] = ..., posted_header: _Optional[bytes] = ..., excerpt: _Optional[_Union[Excerpt, _Mapping]] = ..., wanted: _Optional[_Union[Wanted, _Mapping]] = ..., draft: _Optional[bytes] = ..., clock_ms: _Optional[int] = ...) -> None: ...
+    disowning: bytes
+    def __init__(self, newest: _Optional[_Union[Signed, _Mapping]] = ..., disowned: _Optional[bool] = ..., posted_header: _Optional[bytes] = ..., excerpt: _Optional[_Union[Excerpt, _Mapping]] = ..., wanted: _Optional[_Union[Wanted, _Mapping]] = ..., draft: _Optional[bytes] = ..., clock_ms: _Optional[int] = ..., disowning: _Optional[bytes] = ...) -> None: ...

@@ -1,0 +1,37 @@
+//! The ledger's word that a witness must forget what it has shown (G22c). It is signed, as it erases
+//! what the ledger has signed.
+
+use larkspur_proof::{Committee, Domain, SecretKey, Signature, codec::Codec};
+
+use super::Seen;
+use crate::draft::Draft;
+
+const DOMAIN: Domain = Domain::new("larkspur/disowning/v1");
+
+pub(crate) struct Disowning<'a> {
+    pub(crate) shown: &'a Seen,
+    pub(crate) shown_draft: &'a Option<Draft>,
+    /// What takes their place.
+    pub(crate) newest: &'a Seen,
+}
+
+impl Disowning<'_> {
+    pub(crate) fn sign(&self, committee: &Committee, ledger: &SecretKey) -> Signature {
+        ledger.sign(DOMAIN, &self.message(committee))
+    }
+
+    pub(crate) fn is_signed(&self, committee: &Committee, signature: &Signature) -> bool {
+        let key = committee.file().ledger.key();
+        key.is_some_and(|key| key.verify(DOMAIN, &self.message(committee), signature))
+    }
+
+    fn message(&self, committee: &Committee) -> Vec<u8> {
+        let mut message = committee.network().0.to_vec();
+        for seen in [self.shown, self.newest] {
+            seen.round.write(&mut message);
+            seen.receipt.write(&mut message);
+        }
+        self.shown_draft.write(&mut message);
+        message
+    }
+}
