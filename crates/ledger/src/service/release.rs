@@ -44,6 +44,8 @@ struct Heard {
     keeps_drafts: bool,
     /// The number of this start that it has synced, if any.
     number: Option<u64>,
+    /// The number that it has synced, of whichever start.
+    any_number: u64,
     /// That of its draft.
     rank: u64,
 }
@@ -129,6 +131,14 @@ impl Release {
         (self.members().number, self.start)
     }
 
+    /// A quorum has synced this number or higher ones, so any later start ranks above it.
+    pub(super) fn number_of_a_quorum(&self) -> u64 {
+        let members = self.members();
+        let mut numbers = Vec::from_iter(members.heard.iter().flatten().map(|it| it.any_number));
+        numbers.sort_unstable_by_key(|&number| Reverse(number));
+        numbers.get(members.quorum - 1).copied().unwrap_or(0)
+    }
+
     /// Whether another start has proposed a number that is as high.
     pub(super) fn is_rival(&self, shown: &StartNumber) -> bool {
         shown.start != self.start && shown.number >= self.members().number
@@ -201,6 +211,7 @@ impl Release {
                 is_present: true,
                 keeps_drafts: call.keeps_drafts,
                 number: own.map(|it| it.number),
+                any_number: call.start_number.as_ref().map_or(0, |it| it.number),
                 rank: call.rank(),
             });
             let number = members.number;

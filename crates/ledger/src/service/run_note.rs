@@ -23,7 +23,11 @@ use tokio::{task::spawn_blocking, time::timeout};
 
 pub(super) use self::file::NoteFile;
 use self::file::kept_of;
-use super::{Ledger, Service, ServiceError, clock::Reading, writer::Tip};
+use super::{
+    Ledger, Service, ServiceError,
+    clock::Reading,
+    writer::{PassedDrafts, Tip},
+};
 
 const PERIOD: Duration = Duration::from_millis(100);
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
@@ -36,15 +40,14 @@ pub(super) struct Note {
     pub(super) released: Position,
     /// The transaction in the slot before it, unless a round ends there.
     pub(super) last_id: Option<TxId>,
+    pub(super) passed: PassedDrafts,
     /// The uptime at which the open round began.
     opened_ms: u64,
     /// How long starts have waited for witnesses so far. `None` if the wait was over.
     listened_ms: Option<u64>,
     /// The ledger's time (G25), unless it did not know that.
     time_ms: Option<u64>,
-    /// Whether it had gone on without any draft that lies beyond it (G22f).
-    has_gone_on: bool,
-    /// When those four were noted: in which boot of the machine, and how long after that began.
+    /// When those three were noted: in which boot of the machine, and how long after that began.
     boot: Bytes,
     uptime_ms: u64,
 }
@@ -52,10 +55,10 @@ pub(super) struct Note {
 codec_of_fields!(Note {
     released,
     last_id,
+    passed,
     opened_ms,
     listened_ms,
     time_ms,
-    has_gone_on,
     boot,
     uptime_ms
 });
@@ -82,11 +85,6 @@ impl Note {
         let open_ms =
             self.uptime_ms.saturating_sub(self.opened_ms) + self.age()?.as_millis() as u64;
         Some(Reading::now().wall_ms.saturating_sub(open_ms))
-    }
-
-    /// Whether no draft beyond the last run's directories can have been released.
-    pub(super) fn has_gone_on(&self) -> bool {
-        self.has_gone_on && self.age().is_some_and(|age| age < LONGEST_RESTART)
     }
 
     /// The ledger's time, carried on to the present by the steady clock.
@@ -192,7 +190,12 @@ impl Ledger {
             _ if tip.wanted.is_some() => Some(0),
             listened => listened.map(|it| it.as_millis() as u64),
         };
-        note.has_gone_on = tip.has_gone_on;
+        if tip.has_gone_on {
+            let rank = note.passed.rank.max(self.release.number_of_a_quorum());
+            note.passed = PassedDrafts { rank, before_ns: now.wall_ms.saturating_mul(1_000_000) };
+        } else if tip.wanted.is_some() {
+            note.passed = PassedDrafts::default();
+        }
         note.time_ms = tip.is_time_known.then(|| tip.time.carried_to(now));
         note.uptime_ms = now.steady.since(Uptime::default()).as_millis() as u64;
         if note.boot != boot || tip.open_since != at_start.open_since {

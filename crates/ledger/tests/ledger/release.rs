@@ -567,6 +567,34 @@ async fn a_draft_that_the_last_run_went_on_without_begins_no_catch_up() {
     assert_eq!(ledger.metric("catching_up").await, 0);
 }
 
+/// The ledger moves to another machine, gives a receipt there, and falls back to the first.
+#[tokio::test]
+async fn an_old_run_note_does_not_pass_over_the_draft_of_a_later_run() {
+    let (mut ledger, _, mut members) = attended().await;
+    let [first, second] = ledger.transactions();
+    ledger.keeps_run_note = true;
+    ledger.restart();
+    for _ in 0..3 {
+        sync(&ledger, &mut members).await;
+        let note = || fs::read(ledger.file("run-note")).unwrap();
+        let before = note();
+        eventually("it writes its note", async || note() != before).await;
+    }
+    ledger.stop();
+    let old = Snapshot::of(&ledger);
+    ledger.keeps_run_note = false;
+    ledger.start().unwrap();
+    sync(&ledger, &mut members).await;
+    write_slot(&ledger, &first).await;
+    sync(&ledger, &mut members).await;
+    assert_eq!(ledger.force(&first).await, Ok(Receipt(at(1, 0))));
+
+    (ledger.keeps_run_note, ledger.waits.release) = (true, A_WHILE);
+    start_on(&mut ledger, &old);
+    catch_up(&ledger, &mut members).await;
+    assert_eq!(ledger.force(&second).await, Ok(Receipt(at(1, 1))));
+}
+
 /// The stale draft has another transaction in the receipt's slot, or closes the round before it.
 #[tokio::test]
 async fn a_stale_draft_does_not_replace_a_receipt_that_only_the_run_note_knows() {

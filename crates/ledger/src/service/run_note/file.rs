@@ -16,7 +16,7 @@ use rustix::{fs::OFlags, process::geteuid};
 
 use super::Note;
 
-const VERSION: u8 = 2;
+const VERSION: u8 = 3;
 const SECTOR_BYTES: usize = 512;
 /// Nearly three days of rounds of a minute, in 2 MiB.
 const KEPT_ROUNDS: u64 = 4_096;

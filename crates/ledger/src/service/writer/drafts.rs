@@ -6,7 +6,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use larkspur_proof::{MemberId, Position};
+use larkspur_proof::{MemberId, Position, codec_of_fields};
 
 use super::Writer;
 use crate::{disk::DiskError, draft::Draft};
@@ -23,6 +23,22 @@ pub(in crate::service) struct Turnout {
     pub(in crate::service) epoch: u64,
     /// How many more they are than a quorum.
     pub(in crate::service) beyond_quorum: usize,
+}
+
+/// The drafts that the last run on this machine has gone on without, having heard a quorum (G22j). A
+/// run on another machine since has begun later, and has a higher rank if a quorum has synced anything.
+#[derive(Clone, Copy, Default)]
+pub(in crate::service) struct PassedDrafts {
+    pub(in crate::service) rank: u64,
+    pub(in crate::service) before_ns: u64,
+}
+
+codec_of_fields!(PassedDrafts { rank, before_ns });
+
+impl PassedDrafts {
+    fn covers(self, draft: &Draft) -> bool {
+        draft.rank <= self.rank && draft.started_ns < self.before_ns
+    }
 }
 
 #[derive(Default)]
@@ -64,7 +80,7 @@ impl Writer {
     /// Catches up with a draft that is beyond the directories, unless they have gone on without it.
     pub(super) fn note_draft(&mut self, holder: Holder, draft: Draft) -> Result<(), DiskError> {
         let has = self.state.next_slot();
-        let has_heard = self.turnout.is_some() || self.tip.borrow().has_gone_on;
+        let has_heard = self.turnout.is_some() || self.passed.covers(&draft);
         let has_gone_on = self.catch_up.is_none() && (self.has_signed || has_heard);
         if draft.end <= has || has_gone_on {
             return Ok(());

@@ -84,7 +84,7 @@ impl Writer {
         let lack = self.lack();
         self.tip.send_if_modified(|tip| {
             tip.lack = lack;
-            tip.has_gone_on = wanted.is_none() && (tip.has_gone_on || self.turnout.is_some());
+            tip.has_gone_on = wanted.is_none() && self.turnout.is_some();
             std::mem::replace(&mut tip.wanted, wanted) != wanted
         });
         let now = self.read_clock();
