@@ -2,13 +2,13 @@
 
 use std::{fs, time::Duration};
 
-use larkspur_proof::{Round, codec::Codec};
+use larkspur_proof::{Parameters, Round, codec::Codec};
 use tokio::time::{sleep, timeout};
 
 use crate::{
     snapshot::Snapshot,
     support::{Proven::*, *},
-    witnesses::call,
+    witnesses::{call, seen},
 };
 
 /// Time for an answer that must not come.
@@ -196,4 +196,23 @@ async fn a_ledger_that_keeps_restarting_closes_its_first_round() {
         ledger.metric("round").await > 0
     })
     .await;
+}
+
+#[tokio::test]
+async fn old_copies_judge_no_size_before_they_have_the_batch_that_raised_the_limit() {
+    let limited = Parameters { max_payload_bytes: 100, ..Default::default() };
+    let mut ledger = TestLedger::with_parameters(limited);
+    let old = Snapshot::of(&ledger);
+    ledger.keeps_run_note = true;
+    ledger.restart();
+    let next = ledger.fixture.successor(0..4, |it| it.parameters.max_payload_bytes = 200);
+    let closing = ledger.fixture.log().close(1, &next);
+    ledger.post(&[&closing]).await.unwrap();
+    let round = ledger.close().await.round;
+    old.put_back(&mut ledger);
+    ledger.start().unwrap();
+    call(&ledger, 0, seen(&round)).await.unwrap();
+    let large = ledger.draft(&[0; 200]).sign(&ledger.fixture.sender);
+    let answer = timeout(A_WHILE, ledger.force(&large)).await;
+    assert!(answer.is_err(), "{answer:?}");
 }
