@@ -9,7 +9,7 @@ use std::{
 
 use futures::{FutureExt, future::BoxFuture};
 use larkspur_api::{Code, Refusal, server::Connection};
-use larkspur_archive::{PruningGate, Retention, Unneeded};
+use larkspur_archive::{Chunk, PruningGate, Retention, Unneeded};
 use larkspur_chain::{ChainState, HistoryBound};
 use larkspur_proof::{Batch, Digest, Header, Height, TxId};
 use tokio::{task::spawn_blocking, time::sleep};
@@ -34,14 +34,16 @@ impl Ledger {
         let Some(Pruning { copies, retention_seconds }) = pruning else { return pending().boxed() };
         let (ledger, gate, [first, second]) =
             (self.clone(), self.gate(), self.batches.stores.oldest());
+        // An earlier run has confirmed each chunk of which either store has pruned anything. Nobody
+        // could write such a chunk again, so to check it anew could only stop pruning for good.
+        let unconfirmed = Chunk((first.max(second).0 - 1).div_ceil(Chunk::LEN)).first();
         let batches = self.batches.clone();
         let header = move |height| {
             let batches = batches.clone();
             spawn_blocking(move || batches.header(height).ok()).map(|it| it.ok().flatten())
         };
         let prune = async move {
-            let confirm =
-                gate.run((&ledger.archives, copies.get()), first.min(second), header, |_| true);
+            let confirm = gate.run((&ledger.archives, copies.get()), unconfirmed, header, |_| true);
             tokio::join!(confirm, ledger.release_unneeded(&gate, retention_seconds));
         };
         prune.boxed()

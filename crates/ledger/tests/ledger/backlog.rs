@@ -3,11 +3,11 @@
 use std::{fs, time::Duration};
 
 use larkspur_api::Code;
-use larkspur_archive::{Access, Archive, Archives, Chunk, EncodedChunk, Head, Location};
+use larkspur_archive::{Access, Archive, Archives, Chunk, EncodedChunk, Head, Location, Object};
 use larkspur_proof::{codec::Codec, fixtures::Fixture, *};
 use tokio::time::sleep;
 
-use crate::{repair::LOG_FILE, support::*};
+use crate::{archives::archive_in, repair::LOG_FILE, support::*};
 
 const LIFETIME_MS: u32 = 20_000;
 
@@ -55,4 +55,35 @@ async fn a_slot_is_void_though_both_indexes_were_rebuilt_after_its_batch_was_pru
     let found = ledger.inclusion(&paid).await;
     let absorbing = log.absorb(log.last.log_time_ms + 1, &inbox, vec![0]);
     assert_eq!((found, ledger.post(&[&absorbing]).await), (Err(Code::Pruned), Ok(0)));
+}
+
+/// Half of that chunk is pruned, so nobody can write it again.
+#[tokio::test]
+async fn a_restarted_ledger_prunes_on_though_the_archive_has_lost_the_chunk_in_which_it_begins() {
+    let mut ledger = TestLedger::new();
+    let (archive, mut log) = (archive_in(&ledger, "archive"), ledger.fixture.log());
+    let hours_ago = |hours: u64| now_ms() - hours * 3_600_000;
+    let mut batches = Vec::new();
+    for (chunk, from_ms) in [(Chunk(0), hours_ago(3)), (Chunk(1), hours_ago(2))] {
+        let new = Vec::from_iter((0..Chunk::LEN).map(|ms| log.append(from_ms + ms, Vec::new())));
+        let encoded = new.iter().map(|it| it.to_bytes().into()).collect();
+        archive.write_chunk(&EncodedChunk::new(chunk, encoded).unwrap()).await.unwrap();
+        batches.extend(new);
+    }
+    batches.extend((0..64).map(|_| log.append(log.last.log_time_ms + 1, Vec::new())));
+    ledger.archives = Archives::from_iter([archive]);
+    for file in [0..16, 16..64, 64..80, 80..96, 96..112, 112..128] {
+        ledger.post(&Vec::from_iter(&batches[file])).await.unwrap();
+        ledger.restart();
+    }
+    ledger.close().await;
+    let lacks = |ledger: &TestLedger, name| ledger.copies(name).iter().all(|file| !file.exists());
+    eventually("it prunes", async || lacks(&ledger, LOG_FILE)).await;
+
+    fs::remove_file(ledger.file(&format!("archive/{}", Object::Batches(Chunk(0))))).unwrap();
+    ledger.restart();
+    assert_eq!(ledger.metric("oldest_height").await, 17);
+    ledger.post(&[&log.append(hours_ago(1), Vec::new())]).await.unwrap();
+    ledger.close().await;
+    eventually("it prunes on", async || ledger.metric("oldest_height").await == 65).await;
 }
