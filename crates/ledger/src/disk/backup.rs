@@ -3,11 +3,12 @@
 
 use std::{fs, sync::Arc};
 
-use larkspur_proof::{Committee, Height, Round};
+use larkspur_proof::{Committees, Height, Round};
 
 use super::{
     CommitPoint, Directories, DiskError, Rounds,
     batches::{HEADER_BYTES, HeaderRecord},
+    closing_proofs,
     label::{Kind, LABEL_BYTES, Label},
     mirror::Mirror,
     open::{commit_point, find_stores},
@@ -20,12 +21,14 @@ use super::{
 const HEADERS_IN_A_WRITE: usize = 1_024;
 
 /// Makes the files end together: it adds the headers of the stores' last batches, and goes back to the
-/// last round that has all that it covers. Archives have the rounds up to `archived`.
+/// last round that has all that it covers. Archives have the rounds up to `archived`, and may have
+/// given more closing proofs to `known` than the backup has.
 pub(crate) fn mend_backup(
     dirs: &Directories,
-    committee: &Arc<Committee>,
+    known: &Committees,
     archived: Round,
 ) -> Result<(), DiskError> {
+    let committee = known.pinned();
     let key = committee.file().ledger.key().ok_or(DiskError::NotTheLedger)?;
     let ledger = validity::check(dirs, &key)?;
     let stores = find_stores(dirs, committee)?;
@@ -33,6 +36,7 @@ pub(crate) fn mend_backup(
     let open = |kind| Mirror::open(dirs, Label { ledger, kind }).map(Arc::new);
     let (headers, rounds) =
         (open(Kind::Headers)?, Rounds::new(open(Kind::Rounds)?, open(Kind::Forced)?));
+    closing_proofs::save(dirs, known)?;
     let length = |kind: Kind| {
         let lengths =
             dirs.both().map(|dir| fs::metadata(dir.join(kind.name())).map_or(0, |it| it.len()));

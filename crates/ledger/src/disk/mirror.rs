@@ -69,6 +69,8 @@ pub(super) struct Mirror {
     writing: Mutex<u64>,
     /// Whether the scrubber has read all of it since the start.
     is_scrubbed: AtomicBool,
+    /// The lowest offset at which a read has found no intact copy, or else `u64::MAX` (G19b).
+    pub(super) suspect_from: AtomicU64,
 }
 
 impl Mirror {
@@ -76,7 +78,14 @@ impl Mirror {
     pub(super) fn open(dirs: &Directories, label: Label) -> Result<Self, DiskError> {
         let [first, second] = paths(dirs, label.kind).map(CopyFile::open);
         let (end, writing, is_scrubbed) = Default::default();
-        Ok(Self { copies: [first?, second?], label: label.encode(), end, writing, is_scrubbed })
+        Ok(Self {
+            copies: [first?, second?],
+            label: label.encode(),
+            end,
+            writing,
+            is_scrubbed,
+            suspect_from: u64::MAX.into(),
+        })
     }
 
     pub(super) fn first_path(&self) -> &Path {
@@ -101,7 +110,11 @@ impl Mirror {
 
     /// The payload of a record that was synced.
     pub(super) fn read(&self, offset: u64) -> Result<Bytes, DiskError> {
-        Ok(self.read_if_intact(offset)?.ok_or_else(|| self.damaged(offset))?.payload)
+        let Some(record) = self.read_if_intact(offset)? else {
+            self.suspect_from.fetch_min(offset, SeqCst);
+            return Err(self.damaged(offset));
+        };
+        Ok(record.payload)
     }
 
     /// The payloads of the synced records between two offsets. Unless one needs repair, that takes

@@ -26,12 +26,14 @@ mod interrupted;
 mod label;
 mod last_certificate;
 mod last_copy;
+mod lost_records;
 mod mirror;
 mod open;
 mod pairing;
 mod recovery;
 mod repeats;
 mod restore;
+mod rewind;
 mod rounds;
 mod scrub;
 mod skipping;
@@ -48,12 +50,15 @@ use std::{
     sync::Arc,
 };
 
-use larkspur_proof::{FinalRound, Round, Transaction};
+use larkspur_proof::{FinalRound, Height, Round, Transaction};
 
 pub(crate) use self::{
     backup::mend_backup,
     batches::{BatchWriter, Batches},
+    closing_proofs::saved_committees,
     last_copy::Origin,
+    lost_records::{LostRecord, LostRecords},
+    rewind::rewind,
     rounds::Rounds,
     skipping::Skipping,
     validity::create_old_copy,
@@ -115,6 +120,12 @@ pub enum DiskError {
     /// The ledger was shown its own signature on something that the directory does not have (G22).
     #[error("{0} is out of date: the ledger has signed {1}, which this directory does not have")]
     OutOfDate(PathBuf, String),
+    /// An old copy has taken batches after this settled height, and the round settles others (G29).
+    #[error(
+        "the batches after {1} are on the losing side of a fork: run `larkspur ledger restore` \
+         with an archive that has round {0}"
+    )]
+    LosingSide(Round, Height),
 }
 
 impl From<larkspur_proof::Error> for DiskError {

@@ -1,9 +1,10 @@
 //! Opening the directories (G13, G23). It first checks that they hold one history and decides where
 //! each file ends, and only then changes any.
 
-use std::{ops::Range, path::PathBuf, sync::Arc};
+use std::{ops::Range, path::PathBuf, sync::Arc, thread, time::Duration};
 
 use larkspur_proof::{Committee, Height, Round, codec::Codec};
+use larkspur_store::OpenError;
 
 use super::{
     At, BatchWriter, CommitPoint, Directories, Disk, DiskError, Rounds, STORE, Scrubber,
@@ -22,6 +23,10 @@ use super::{
     target, validity,
 };
 use crate::LedgerState;
+
+/// How long, and how often, it waits for the last reads of the ledger that has just been closed.
+const LOCK_PAUSE: Duration = Duration::from_millis(100);
+const LOCK_ATTEMPTS: usize = 100;
 
 impl Disk {
     /// As [`Self::open`], but it fails at any file that it needs and cannot read.
@@ -42,7 +47,9 @@ impl Disk {
         let saved = points.into_iter().flatten().reduce(CommitPoint::max);
         interrupted::disregard(&rounds, &headers, points);
         let is_new_pair = !pairing::is_unchanged(dirs)?;
-        let checks_all = is_new_pair && pairing::exists(dirs) && !are_others_lost(dirs, origin);
+        let checks_all = is_new_pair
+            && !pairing::is_upgrade_in_place(dirs, &rounds)
+            && !are_others_lost(dirs, origin);
         let [shared_rounds, shared_forced, mut shared_headers] =
             compare(&rounds, &headers, Some(shared).filter(|_| !checks_all))?;
         shared_headers.end =
@@ -139,6 +146,16 @@ impl Disk {
         let state = recovery::state(&disk, committee)?;
         Ok((disk, state))
     }
+}
+
+pub(super) fn once_unlocked<T>(open: impl Fn() -> Result<T, DiskError>) -> Result<T, DiskError> {
+    for _ in 0..LOCK_ATTEMPTS {
+        match open() {
+            Err(DiskError::Open(OpenError::Locked(_))) => thread::sleep(LOCK_PAUSE),
+            opened => return opened,
+        }
+    }
+    open()
 }
 
 /// Each store's lock guards the other files of its directory.

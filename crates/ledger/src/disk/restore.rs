@@ -130,7 +130,7 @@ pub(super) fn open_stores(
         {
             last_copies.may_pass_over(&source_path, hole)?;
         }
-        height = append_from(&source.reader, &mut store, height, point)?;
+        height = append_from(&source.reader, &mut store, (height, posted), point)?;
         if height == posted {
             return Ok([source, store]);
         }
@@ -172,17 +172,18 @@ fn first_lacking_in_both(store: &Store, source: &Reader) -> Option<Height> {
     wanted.filter(|&height| source.batch(height).is_err()).last()
 }
 
-/// Appends the batches after `height` until `source` lacks one, and returns the height reached.
-fn append_from(
+/// Appends the batches after `height` up to `last`, or until `source` lacks one. Returns the height reached.
+pub(super) fn append_from(
     source: &Reader,
     store: &mut Store,
-    mut height: Height,
+    (mut height, last): (Height, Height),
     point: &CommitPoint,
 ) -> Result<Height, DiskError> {
     loop {
         let (mut batches, mut bytes) = (Vec::new(), 0);
         while bytes < COMMIT_BYTES
             && batches.len() < COMMIT_BATCHES
+            && height < last
             && let Some(batch) = intact(source, height.next())?
         {
             bytes += batch.data_bytes();

@@ -35,7 +35,7 @@ const NO_PANIC: &str = "nothing panics while the lock is held";
 pub(super) struct RoundRecord {
     pub(super) round: FinalRound,
     /// Where its transactions are in `forced`.
-    forced_start: u64,
+    pub(super) forced_start: u64,
     pub(super) forced_end: u64,
 }
 

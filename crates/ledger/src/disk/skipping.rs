@@ -2,24 +2,21 @@
 //!
 //! The headers lie beyond the commit point until the last step, so an interruption undoes them.
 
-use std::{sync::Arc, thread, time::Duration};
+use std::sync::Arc;
 
 use larkspur_proof::{Batch, Committee, Committees, FinalRound, Header, Height};
-use larkspur_store::{OpenError, Store};
+use larkspur_store::Store;
 
 use super::{
     CommitPoint, Directories, Disk, DiskError, Origin, STORE,
     batches::{HEADER_BYTES, HeaderRecord},
     label::{Kind, Label},
     mirror::Mirror,
+    open::once_unlocked,
     restore::FoundStore,
     stores,
 };
 use crate::witness::Seen;
-
-/// How long, and how often, it waits for the last reads of the ledger that has just been closed.
-const LOCK_PAUSE: Duration = Duration::from_millis(100);
-const LOCK_ATTEMPTS: usize = 100;
 
 pub(crate) struct Skipping {
     dirs: Directories,
@@ -40,14 +37,7 @@ impl Skipping {
         known: &Committees,
         target: FinalRound,
     ) -> Result<Self, DiskError> {
-        let open = || Disk::open(&dirs, &committee, Origin::Backup);
-        let mut opened = open();
-        for _ in 0..LOCK_ATTEMPTS {
-            let Err(DiskError::Open(OpenError::Locked(_))) = opened else { break };
-            thread::sleep(LOCK_PAUSE);
-            opened = open();
-        }
-        let (disk, _) = opened?;
+        let (disk, _) = once_unlocked(|| Disk::open(&dirs, &committee, Origin::Backup))?;
         let target = Seen { round: Some(target), ..Seen::default() };
         disk.save_target(&disk.target(&committee)?.unwrap_or_default().merge(target))?;
         if known.last_closing().is_some() {
@@ -65,10 +55,7 @@ impl Skipping {
     }
 
     pub(crate) fn append(&self, headers: Vec<Header>) -> Result<(), DiskError> {
-        let record = |header: Header| HeaderRecord {
-            last_expiry_ms: header.log_time_ms.saturating_add(self.lifetime_ms),
-            header,
-        };
+        let record = |header| HeaderRecord::without_batch(header, self.lifetime_ms);
         self.headers.append(&Vec::from_iter(headers.into_iter().map(record)))
     }
 

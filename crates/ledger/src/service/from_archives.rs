@@ -10,7 +10,10 @@ use larkspur_proof::{Batch, Height};
 use tokio::time::{sleep, timeout};
 
 use super::{Ledger, writer::Command};
-use crate::stand_in::off_thread;
+use crate::{
+    disk::{LostRecord, LostRecords},
+    stand_in::off_thread,
+};
 
 /// Between attempts that bring nothing. For repairs it doubles up to the second, as a batch may be gone for good.
 const PAUSES: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(30)];
@@ -60,10 +63,14 @@ impl Ledger {
     async fn take_archived_round(self: &Arc<Self>) -> Result<(), Refusal> {
         let tip = self.tip.borrow().clone();
         let open = tip.round().next();
-        if self.is_decided(&tip, open) {
+        if open <= self.disowned_through {
             return Ok(());
         }
         let inbox = self.archives.read(|it| async move { it.round(open).await }).await?.inbox;
+        let (ledger, header) = (self.clone(), inbox.round.header.clone());
+        if off_thread(move || ledger.is_abandoned(&tip, &header)).await? {
+            return Ok(());
+        }
         self.ask(|to| Command::Archived(Box::new(inbox), to)).await
     }
 
@@ -106,6 +113,7 @@ impl Ledger {
         let (stores, mut pause) = (&self.batches.stores, PAUSES[0]);
         loop {
             sleep(pause).await;
+            let has_all_records = self.repair_records().await;
             let mut below = Height(u64::MAX);
             while let Some((first, count)) = stores.wanted_below(below, BATCHES_IN_A_WRITE) {
                 if let Err(refusal) = self.repair_from_archive(first, count).await {
@@ -116,8 +124,41 @@ impl Ledger {
             if let Some((height, _)) = stores.wanted_below(Height(u64::MAX), 1) {
                 tracing::warn!(%height, "a batch awaits repair: asked each --archive, and the members");
             }
-            pause =
-                if stores.missing_batches() == 0 { PAUSES[0] } else { PAUSES[1].min(pause * 2) };
+            let is_whole = has_all_records && stores.missing_batches() == 0;
+            pause = if is_whole { PAUSES[0] } else { PAUSES[1].min(pause * 2) };
+        }
+    }
+
+    /// Lost records (G19b): takes from the archives what reads have found in neither directory.
+    /// Says whether they had it all.
+    pub(super) async fn repair_records(&self) -> bool {
+        let mut has_all = true;
+        let mut search = LostRecords::of(&self.rounds, &self.batches);
+        while let Ok((Some(lost), rest)) = off_thread(move || Ok((search.find()?, search))).await {
+            search = rest;
+            match self.repair_record(search.clone(), lost).await {
+                Ok(()) => tracing::warn!(?lost, "repaired a record from an archive"),
+                Err(refusal) => {
+                    tracing::error!(?lost, %refusal, "no archive repairs a record");
+                    search.pass_over();
+                    has_all = false;
+                }
+            }
+        }
+        has_all
+    }
+
+    async fn repair_record(&self, files: LostRecords, lost: LostRecord) -> Result<(), Refusal> {
+        match lost {
+            LostRecord::Round(round) => {
+                let found = self.archives.read(|it| async move { it.round(round).await }).await?;
+                off_thread(move || Ok(files.repair_round(found.inbox)?)).await
+            }
+            LostRecord::Header(height, digest) => {
+                let header = self.archives.header(height, digest).await?.header.clone();
+                let lifetime_ms = self.committee().parameters().max_lifetime_ms.into();
+                off_thread(move || Ok(files.repair_header(header, lifetime_ms)?)).await
+            }
         }
     }
 

@@ -12,7 +12,9 @@ use tokio::task::spawn_blocking;
 
 use self::sources::Sources;
 use super::{Config, Pruning, Service, ServiceError, writer::Command};
-use crate::disk::{Origin, create_old_copy, mend_backup};
+use crate::disk::{
+    DiskError, LostRecords, Origin, create_old_copy, mend_backup, rewind, saved_committees,
+};
 
 /// How far a restore has come.
 #[derive(Clone, Copy, Debug)]
@@ -47,23 +49,44 @@ impl Service {
             return Err(ServiceError::WrongKey);
         }
         let sources = Sources::of(archives).await?;
+        let mut known = saved_committees(&config.dirs, &config.committee);
+        sources.learn_committees(&mut known).await;
         let (backup, archived) = (config.clone(), sources.round);
         let prepare = move || {
             create_old_copy(&backup.dirs, &backup.key.public())?;
-            mend_backup(&backup.dirs, &backup.committee, archived)
+            mend_backup(&backup.dirs, &known, archived)
         };
         spawn_blocking(prepare).await??;
-        let mut prunes = copies.is_some();
         let pruning =
             Pruning { copies: copies.unwrap_or(NonZero::<usize>::MIN), retention_seconds };
+        let restore =
+            || Self::restore_from(&config, archives, &sources, (pruning, copies.is_some()));
+        match restore().await {
+            Err(ServiceError::Disk(DiskError::LosingSide(_, settled))) => {
+                let Config { dirs, committee, .. } = config.clone();
+                spawn_blocking(move || rewind(&dirs, &committee, settled)).await??;
+                restore().await
+            }
+            restored => restored,
+        }
+    }
+
+    async fn restore_from(
+        config: &Config,
+        archives: &[Archive],
+        sources: &Sources,
+        (pruning, mut prunes): (Pruning, bool),
+    ) -> Result<Restored, ServiceError> {
         loop {
             let service = Self::open_old_copy(config.clone()).await?;
             prunes |= service.ledger.tip.borrow().posted.height == Height(0);
             let Self { ledger, writer, commands, pruning, .. } =
                 service.with_archives(archives.iter().cloned().collect(), pruning);
             let writer = spawn_blocking(move || writer.run(commands));
+            LostRecords::of(&ledger.rounds, &ledger.batches).suspect_all();
+            ledger.repair_records().await;
             let fed = tokio::select! {
-                fed = ledger.feed(&sources) => fed,
+                fed = ledger.feed(sources) => fed,
                 () = ledger.prune(pruning.filter(|_| prunes)) => Ok(()),
             };
             _ = ledger.commands.send(Command::Stop).await;
@@ -72,7 +95,7 @@ impl Service {
                 (ledger.tip.borrow().clone(), Arc::unwrap_or_clone(ledger.committees()));
             drop(ledger);
             if fed.as_ref().is_err_and(lost_chunks::is_loss)
-                && lost_chunks::pass_over(&config, &sources, &tip.posted, known).await?
+                && lost_chunks::pass_over(config, sources, &tip.posted, known).await?
             {
                 continue;
             }

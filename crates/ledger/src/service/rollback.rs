@@ -236,8 +236,14 @@ impl Ledger {
 
     /// Abandoned copies (G22c), for a round that the directory lacks. One that cannot descend from the
     /// last round that the posted log has absorbed can never be absorbed itself.
-    fn is_abandoned(&self, tip: &Tip, later: &RoundHeader) -> Result<bool, Refusal> {
+    pub(super) fn is_abandoned(&self, tip: &Tip, later: &RoundHeader) -> Result<bool, Refusal> {
         let number = tip.posted.round();
+        // The batches of a torn backup name the rounds that it lacks (G29).
+        if (tip.round().max(self.disowned_through).next()..=number).contains(&later.round) {
+            return Ok(
+                self.batches.absorbing(later.round, tip.posted.height)?.inbox != later.digest()
+            );
+        }
         if self.is_decided(tip, later.round) || !tip.is_final(number) {
             return Ok(self.is_decided(tip, later.round));
         }

@@ -829,10 +829,24 @@ async fn a_copy_with_zeros_within_an_old_file_does_not_replace_the_last_copy_of_
     }
 }
 
+/// A start that read all of a store would find this damage, and refuse.
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn an_upgrade_in_the_directories_of_set_up_does_not_read_all_batches() {
+    let Stage { mut ledger, posted, .. } = with_an_old_log_file().await;
+    ledger.copies("pairing").iter().for_each(|file| fs::remove_file(file).unwrap());
+    for dir in DIRS {
+        edit(&ledger, &format!("{dir}/{LOG_FILE}"), |bytes| {
+            let at = start_of(&posted[0], bytes);
+            bytes[at..at + 64].fill(0);
+        });
+    }
+    let has_birth_times = fs::metadata(ledger.file(DIRS[0])).unwrap().created().is_ok();
+    assert_eq!(ledger.start().is_ok(), has_birth_times);
+}
+
 /// Version 0.2.0 wrote no `pairing`.
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
-#[should_panic(expected = "it gives up the last copy")]
-async fn known_issue_a_move_together_with_the_upgrade_takes_a_copy_with_zeros() {
+async fn a_move_together_with_the_upgrade_takes_a_copy_with_zeros() {
     let Stage { mut ledger, posted, .. } = with_an_old_log_file().await;
     ledger.copies("pairing").iter().for_each(|file| fs::remove_file(file).unwrap());
     try_a_copy_with_zeros(&mut ledger, DIRS[1], LOG_FILE, |it| start_of(&posted[0], it));

@@ -3,11 +3,13 @@
 use std::{fs, process::Command};
 
 use larkspur_archive::{Archive, Chunk, EncodedChunk, Head, Object};
-use larkspur_ledger::{Service, ServiceError};
+use larkspur_ledger::{LedgerState, MemoryLog, Service, ServiceError};
 use larkspur_proof::{codec::Codec, fixtures::Log, merkle::History, *};
 
 use crate::{
     archives::{archive_in, lose_directories},
+    restart::edit_both,
+    snapshot::Snapshot,
     support::{Proven::*, *},
     witnesses::{call, seen},
 };
@@ -85,9 +87,14 @@ impl Story {
         assert_eq!(self.restore(archives).await.unwrap(), self.log.last.height);
         self.ledger.archives = archives.iter().cloned().collect();
         self.ledger.start().unwrap();
+        self.assert_catches_up().await;
+    }
+
+    async fn assert_catches_up(&self) {
         for member in 0..3 {
             call(&self.ledger, member, seen(&self.inboxes.last().unwrap().round)).await.unwrap();
         }
+        eventually("it catches up", async || self.ledger.metric("catching_up").await == 0).await;
         for inbox in &self.inboxes {
             assert_eq!(self.ledger.inbox(inbox.round.header.round).await, *inbox);
         }
@@ -205,8 +212,7 @@ async fn known_issue_no_restore_gets_past_old_headers_that_every_archive_has_los
 }
 
 #[tokio::test]
-#[should_panic(expected = "it keeps the losing side")]
-async fn known_issue_a_restore_whose_only_archive_has_a_forks_losing_side_takes_that() {
+async fn a_restore_whose_only_archive_has_a_forks_losing_side_takes_that() {
     let mut story = Story::of(1).await;
     let (mut log, mut batches) = (story.log.clone(), story.batches.clone());
     batches.extend((0..Chunk::LEN).map(|_| log.append(log.last.log_time_ms + 1, Vec::new())));
@@ -220,9 +226,137 @@ async fn known_issue_a_restore_whose_only_archive_has_a_forks_losing_side_takes_
     assert!(is_whole, "it keeps the losing side: {restored:?}");
 }
 
+#[tokio::test]
+async fn a_ledger_on_a_forks_losing_side_stops_and_is_restored_without_any_of_that_side() {
+    let mut story = Story::of(1).await;
+    let (mut log, mut batches) = (story.log.clone(), story.batches.clone());
+    let lost = story.ledger.transactions::<32>();
+    batches.extend(lost.iter().map(|it| log.append(log.last.log_time_ms + 1, vec![it.clone()])));
+    let loser = story.archive_of("loser", &batches, &story.inboxes).await;
+    story.add_chunk().await;
+    lose_directories(&mut story.ledger);
+    let archives = [loser, story.archive("archive").await];
+    story.restore(&archives[..1]).await.unwrap();
+    story.ledger.archives = archives.iter().cloned().collect();
+    story.ledger.start().unwrap();
+    for error in [story.ledger.failure().await, story.restore(&archives[..1]).await.unwrap_err()] {
+        assert!(error.to_string().contains("an archive that has round 2"), "{error}");
+    }
+    story.assert_restores(&archives).await;
+    story.assert_proves(1).await;
+    assert_eq!(story.ledger.inclusion(&lost[0]).await, Err(larkspur_api::Code::NotFound));
+    assert_eq!(story.ledger.metric("damaged_batches").await, 0);
+}
+
+#[tokio::test]
+#[should_panic(expected = "it needs its operator")]
+async fn known_issue_a_running_ledger_does_not_leave_a_forks_losing_side() {
+    let mut ledger = TestLedger::new();
+    let old = Snapshot::of(&ledger);
+    let [settled, rival] = [1, 2].map(|time_ms| ledger.fixture.log().append(time_ms, Vec::new()));
+    let first = ledger.close().await.round;
+    ledger.post(&[&settled]).await.unwrap();
+    let second = ledger.close().await.round;
+    old.put_back(&mut ledger);
+    ledger.start().unwrap();
+    call(&ledger, 0, seen(&first)).await.unwrap();
+    ledger.post(&[&rival]).await.unwrap();
+    if call(&ledger, 0, seen(&second)).await.is_err() {
+        panic!("it needs its operator: {}", ledger.failure().await);
+    }
+}
+
+/// `closing-proofs` is copied before the change. Only the archive has it, or else only the backup's batches.
+#[tokio::test]
+async fn a_restore_takes_a_backup_that_was_copied_across_a_change_of_committee() {
+    for is_archived in [true, false] {
+        let mut story = Story::of(1).await;
+        story.ledger.stop();
+        let (mut archive, before) = (story.archive("early").await, Snapshot::of(&story.ledger));
+        story.ledger.start().unwrap();
+        let Story { ledger, log, batches, inboxes } = &mut story;
+        let next = ledger.fixture.successor(10..14, |_| ());
+        batches.push(log.close(log.last.log_time_ms + 1, &next));
+        batches.extend((1..Chunk::LEN).map(|_| log.append(log.last.log_time_ms + 1, Vec::new())));
+        ledger.post(&Vec::from_iter(&batches[32..])).await.unwrap();
+        inboxes.push(ledger.close().await);
+        ledger.stop();
+        let mut backup = Snapshot::of(ledger);
+        backup.0.retain(|name, _| !name.ends_with("/closing-proofs"));
+        if is_archived {
+            backup.0.retain(|name, _| !name.contains("/batches/"));
+            backup.0.extend(before.0.into_iter().filter(|it| it.0.contains("/batches/")));
+            archive = story.archive("archive").await;
+        }
+        backup.put_back(&mut story.ledger);
+        assert_eq!(story.restore(&[archive]).await.unwrap(), story.log.last.height);
+    }
+}
+
+#[tokio::test]
+async fn members_bring_what_the_archives_have_lost_and_the_ledger_reads_on_from_there() {
+    for lost in [Object::Headers(Chunk(1)), Object::Round(Round(2))] {
+        let mut story = Story::of(4).await;
+        let archives = [story.archive("archive").await];
+        fs::remove_file(story.object(lost)).unwrap();
+        lose_directories(&mut story.ledger);
+        _ = story.restore(&archives).await;
+        story.ledger.archives = archives.into_iter().collect();
+        story.ledger.start().unwrap();
+        call(&story.ledger, 0, seen(&story.inboxes[1].round)).await.unwrap();
+        story.ledger.post(&Vec::from_iter(&story.batches[32..64])).await.unwrap();
+        story.assert_catches_up().await;
+    }
+}
+
+#[tokio::test]
+async fn old_records_that_both_directories_have_lost_come_back_from_the_archive() {
+    const FILES: [(&str, usize); 3] = [("rounds", 400), ("forced", 40), ("headers", 800)];
+    let mut ledger = TestLedger::new();
+    let mut state = LedgerState::new(ledger.fixture.committee.clone());
+    let (mut log, mut posted) = (ledger.fixture.log(), MemoryLog::default());
+    let batches = Vec::from_iter((1..=Chunk::LEN).map(|time_ms| log.append(time_ms, Vec::new())));
+    batches.iter().for_each(|batch| _ = state.accept(batch, &mut posted).unwrap());
+    // An hour apart, as a start needs the rounds of the last lifetime.
+    let inboxes = Vec::from_iter((1..=8).map(|hour| {
+        let forced = ledger.fixture.transaction(hour, hour * 3_600_000);
+        state.force(&forced, hour * 3_600_000, &posted).unwrap();
+        state.close(hour * 3_600_000, &ledger.fixture.ledger)
+    }));
+    lose_directories(&mut ledger);
+    let mut story = Story { ledger, log, batches, inboxes };
+    let archives = [story.archive("archive").await];
+    story.restore(&archives).await.unwrap();
+    let contents = |ledger: &TestLedger| {
+        FILES.map(|(name, end)| {
+            ledger.copies(name).map(|it| fs::read(it).unwrap()[end - 10..end].to_vec())
+        })
+    };
+    let intact = contents(&story.ledger);
+    let damage = |ledger: &TestLedger| {
+        for (name, end) in FILES {
+            edit_both(ledger, name, |bytes| bytes[30..end].fill(0xff));
+        }
+    };
+
+    damage(&story.ledger);
+    story.restore(&archives).await.unwrap();
+    assert_eq!(contents(&story.ledger), intact, "the restore keeps the damage");
+    damage(&story.ledger);
+    story.ledger.archives = archives.into_iter().collect();
+    story.ledger.start().unwrap();
+    eventually("it repairs them", async || contents(&story.ledger) == intact).await;
+    story.ledger.restart();
+    eventually("all is intact", async || story.ledger.metric("unscrubbed").await == 0).await;
+    for member in 0..3 {
+        call(&story.ledger, member, Default::default()).await.unwrap();
+    }
+    assert_eq!(story.ledger.inbox(Round(1)).await, story.inboxes[0]);
+}
+
 /// A ledger on a backup whose `forced` ends with round 1, as the archive does, and whose batches have
-/// absorbed round 3. A quorum of members have shown it those rounds, and posted those batches.
-async fn started_on_a_torn_backup() -> TestLedger {
+/// absorbed round 3. A quorum of members have shown it the first `rounds`, and posted those batches.
+async fn torn_backup_that_was_shown(rounds: usize) -> Story {
     let mut story = Story::of(1).await;
     let archives = [story.archive("archive").await];
     let forced = story.ledger.copies("forced").map(|path| (fs::read(&path).unwrap(), path));
@@ -233,18 +367,34 @@ async fn started_on_a_torn_backup() -> TestLedger {
     forced.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
     assert_eq!(story.restore(&archives).await.unwrap(), story.log.last.height);
     story.ledger.start().unwrap();
-    for inbox in &story.inboxes[..3] {
+    for inbox in &story.inboxes[..rounds] {
         for member in 0..3 {
             call(&story.ledger, member, seen(&inbox.round)).await.unwrap();
         }
     }
     _ = story.ledger.post(&Vec::from_iter(&story.batches[96..])).await;
-    story.ledger
+    story
+}
+
+async fn started_on_a_torn_backup() -> TestLedger {
+    torn_backup_that_was_shown(3).await.ledger
+}
+
+#[tokio::test]
+async fn a_torn_backup_takes_only_the_rounds_that_its_batches_name_and_reads_archives_for_them() {
+    let mut story = torn_backup_that_was_shown(1).await;
+    let second = story.inboxes[1].round.header.clone();
+    let rival = RoundHeader { closed_ms: second.closed_ms + 1, ..second };
+    call(&story.ledger, 3, seen(&rival.sign(&story.ledger.fixture.ledger))).await.unwrap();
+    assert_eq!(story.ledger.metric("round").await, 1);
+    story.ledger.archives = [story.archive("later").await].into_iter().collect();
+    story.ledger.restart();
+    story.assert_catches_up().await;
 }
 
 #[tokio::test]
 async fn a_torn_backup_signs_nothing_while_it_lacks_a_round_that_its_batches_have_absorbed() {
-    let ledger = started_on_a_torn_backup().await;
+    let ledger = torn_backup_that_was_shown(1).await.ledger;
     let says = ledger.admin("GET /readyz").await;
     assert!(says.contains("is catching up, and lacks round 2"), "{says}");
     let forced = ledger.force(&ledger.transactions::<1>()[0]).await;
@@ -252,8 +402,7 @@ async fn a_torn_backup_signs_nothing_while_it_lacks_a_round_that_its_batches_hav
 }
 
 #[tokio::test]
-#[should_panic(expected = "the torn backup does not catch up")]
-async fn known_issue_a_torn_backup_that_is_newer_than_the_archives_does_not_catch_up() {
+async fn a_torn_backup_that_is_newer_than_the_archives_does_not_catch_up() {
     let ledger = started_on_a_torn_backup().await;
     let caught_up = eventually("it has round 3", async || ledger.metric("round").await >= 3);
     let caught_up = tokio::time::timeout(std::time::Duration::from_secs(5), caught_up).await;

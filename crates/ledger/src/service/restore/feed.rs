@@ -8,6 +8,7 @@ use tokio::task::spawn_blocking;
 
 use super::sources::{Sources, weight};
 use crate::{
+    disk::DiskError,
     excerpt::Excerpt,
     service::{
         Ledger, ServiceError,
@@ -23,6 +24,7 @@ impl Ledger {
                 return self.feed_unsettled(sources).await;
             }
             let round = sources.first(|it| it.round(tip.round().next())).await?;
+            self.require_winning_side(&round).await?;
             let excerpt = Excerpt { rounds: vec![round.inbox.round.clone()], ..Excerpt::default() };
             let offer = |to| Command::Restore(Offer { excerpt, drafted: None }, to);
             self.ask(offer).await.map_err(ServiceError::Refused)?;
@@ -33,6 +35,21 @@ impl Ledger {
                 return Ok(());
             }
         }
+    }
+
+    /// Fails if the next round settles rivals of the unsettled batches.
+    async fn require_winning_side(&self, round: &SettlingRound) -> Result<(), ServiceError> {
+        let (tip, header) = (self.tip.borrow().clone(), round.header());
+        let (settled, height) =
+            (tip.settled_height(), tip.posted.height.min(header.settled_height));
+        let follows = tip.final_round.is_none_or(|it| it.header.digest() == header.parent);
+        let batches = self.batches.clone();
+        if let Some(listed) = round.digest_at(height).filter(|_| follows)
+            && listed != spawn_blocking(move || batches.digest(height)).await??
+        {
+            return Err(DiskError::LosingSide(header.round, settled).into());
+        }
+        Ok(())
     }
 
     fn posted_header(&self) -> Header {

@@ -2,7 +2,7 @@
 
 use futures::future::join_all;
 use larkspur_archive::{Archive, Chunk, Error, Fault, Object};
-use larkspur_proof::{Height, Round};
+use larkspur_proof::{Committees, Height, Round};
 
 #[derive(Clone)]
 pub(super) struct Sources {
@@ -33,6 +33,16 @@ impl Sources {
             }
         }
         failure.filter(|_| sources.archives.is_empty()).map_or(Ok(sources), Err)
+    }
+
+    /// Follows the archives' closing proofs, as far as they go.
+    pub(super) async fn learn_committees(&self, known: &mut Committees) {
+        for epoch in known.newest().epoch().. {
+            let proof = self.first(|it| it.closing_proof(epoch)).await;
+            if !proof.is_ok_and(|proof| known.learn(&proof).is_ok()) {
+                break;
+            }
+        }
     }
 
     /// What the first archive that has it gives. An outage is the failure that it prefers to report.

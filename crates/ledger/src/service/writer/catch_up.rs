@@ -170,15 +170,28 @@ impl Writer {
     pub(super) fn restore_from(&mut self, batch: &Batch) -> Result<(), DiskError> {
         // The batch before may have been the last that an earlier round waited for.
         self.restore_rounds()?;
-        let next = self.catch_up.as_ref().and_then(|it| it.rounds.get(&self.state.open_round()));
+        self.restore_inbox_from(batch)?;
+        self.restore_rounds()
+    }
+
+    /// A torn backup has that batch already, so no post brings it (G29). One that is damaged awaits repair.
+    fn restore_inbox_from_own_batch(&mut self, round: Round) -> Result<(), DiskError> {
+        let (batches, posted) = (self.disk.batches.reader(), self.tip.borrow().posted.clone());
+        let read = || batches.batch(batches.absorbing(round, posted.height)?.height);
+        let Some(Ok(batch)) = (round <= posted.round()).then(read) else { return Ok(()) };
+        self.restore_inbox_from(&batch)
+    }
+
+    fn restore_inbox_from(&mut self, batch: &Batch) -> Result<(), DiskError> {
+        let next = self.next_round().filter(|(_, drafted_by)| drafted_by.is_none());
         let forced = batch.entries.transactions().get(..batch.header().forced as usize);
-        if let Some((round, forced)) = next.zip(forced)
+        if let Some(((round, _), forced)) = next.zip(forced)
             && round.header.round == batch.header().round()
             && is_inbox_of(&round.header, forced)
         {
-            self.restore_inbox(&round.clone(), forced)?;
+            self.restore_inbox(&round, forced)?;
         }
-        self.restore_rounds()
+        Ok(())
     }
 
     /// One that does not follow the last round is old news, or of an abandoned copy (G22c).
@@ -311,6 +324,7 @@ impl Writer {
     /// Closes the open round as it was closed before, for as long as all that it covers is here.
     pub(super) fn restore_rounds(&mut self) -> Result<(), DiskError> {
         while let Some((round, drafted_by)) = self.next_round() {
+            self.restore_inbox_from_own_batch(round.header.round)?;
             let (header, open) = (&round.header, self.state.open());
             let start = Position { round: header.round, offset: 0 };
             let follows = self.slots.digest_before(start) == Some(header.parent)
@@ -323,7 +337,12 @@ impl Writer {
             let fits = follows && is_inbox_of(header, open);
             let settled = fits.then(|| self.synced_header(header.settled_height)).transpose()?;
             let Some(settled) = settled.filter(|it| it.digest() == header.settled_digest) else {
-                self.reject_drafts(drafted_by.ok_or_else(|| self.contradicts(&round))?);
+                let own = self.tip.borrow().settled_height();
+                let failure = || match fits && own < header.settled_height {
+                    true => DiskError::LosingSide(header.round, own),
+                    false => self.contradicts(&round),
+                };
+                self.reject_drafts(drafted_by.ok_or_else(failure)?);
                 continue;
             };
             self.state.settle(settled, header.settled_root);
