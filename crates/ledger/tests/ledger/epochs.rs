@@ -128,6 +128,11 @@ async fn closing_proofs_come_from_either_directory_and_only_posted_ones_count() 
 
     ledger.stop();
     copies.iter().for_each(|copy| fs::remove_file(copy).unwrap());
+    ledger.start().unwrap();
+    assert_eq!(served_proofs(&ledger).await, posted, "the closing batch has it");
+    ledger.stop();
+    copies.iter().for_each(|copy| fs::remove_file(copy).unwrap());
+    flip_in(&ledger, &batches[1].certified.to_bytes());
     let error = ledger.start().unwrap_err();
     assert!(matches!(&error, ServiceError::Disk(DiskError::Damaged(it)) if it.contains("fetch")));
     // As after a crash between the write of the second proof and that of its batch.
