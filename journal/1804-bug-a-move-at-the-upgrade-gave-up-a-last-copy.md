@@ -7,6 +7,6 @@
 **Fix.** Set-up made its files before the first round closed, and any copy that matters was born after that. A start without `pairing` skips the full read only if `batches/` and the own files of both directories are that old (G23a).
 To read everything at every upgrade was rejected, as forcing would stop for that long.
 
-**Tests.** `a_move_together_with_the_upgrade_takes_a_copy_with_zeros`. `an_upgrade_in_the_directories_of_set_up_does_not_read_all_batches` guards the other side.
+**Tests.** `a_move_together_with_the_upgrade_takes_a_copy_with_zeros`. `an_upgrade_in_the_directories_of_set_up_does_not_read_everything` guards the other side.
 
 **Cost.** A ledger that was ever moved or restored, or whose file system has no times of birth, reads one store at its upgrade.

@@ -139,6 +139,7 @@ async fn closing_proofs_come_from_either_directory_and_only_posted_ones_count() 
     fs::write(&copies[0], known.closing_proofs()).unwrap();
     ledger.start().unwrap();
     assert_eq!(served_proofs(&ledger).await, posted);
+    ledger.post(&[&batches[1]]).await.expect("it repairs the batch");
     assert_eq!(ledger.post(&Vec::from_iter(&batches[2..])).await, Ok(0));
     assert_settles(&ledger, &batches, &known).await;
 }

@@ -829,19 +829,20 @@ async fn a_copy_with_zeros_within_an_old_file_does_not_replace_the_last_copy_of_
     }
 }
 
-/// A start that read all of a store would find this damage, and refuse.
+/// Only a start that reads everything finds this header, and writes it again from its batch (G19a).
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
-async fn an_upgrade_in_the_directories_of_set_up_does_not_read_all_batches() {
-    let Stage { mut ledger, posted, .. } = with_an_old_log_file().await;
+async fn an_upgrade_in_the_directories_of_set_up_does_not_read_everything() {
+    let Stage { mut ledger, .. } = with_an_old_log_file().await;
+    let byte = |ledger: &TestLedger| fs::read(ledger.file("data/headers")).unwrap()[40];
+    let intact = byte(&ledger);
+    DIRS.iter().for_each(|dir| edit(&ledger, &format!("{dir}/headers"), |bytes| bytes[40] ^= 1));
     ledger.copies("pairing").iter().for_each(|file| fs::remove_file(file).unwrap());
-    for dir in DIRS {
-        edit(&ledger, &format!("{dir}/{LOG_FILE}"), |bytes| {
-            let at = start_of(&posted[0], bytes);
-            bytes[at..at + 64].fill(0);
-        });
-    }
-    let has_birth_times = fs::metadata(ledger.file(DIRS[0])).unwrap().created().is_ok();
-    assert_eq!(ledger.start().is_ok(), has_birth_times);
+    ledger.start().unwrap();
+    let born = fs::metadata(ledger.file(DIRS[0])).unwrap().created();
+    assert_eq!(byte(&ledger) != intact, born.is_ok_and(|it| it > std::time::UNIX_EPOCH));
+    ledger.copies("pairing").iter().for_each(|file| fs::write(file, []).unwrap());
+    ledger.restart();
+    assert_eq!(byte(&ledger), intact);
 }
 
 /// Version 0.2.0 wrote no `pairing`.

@@ -327,10 +327,10 @@ async fn old_records_that_both_directories_have_lost_come_back_from_the_archive(
     let mut story = Story { ledger, log, batches, inboxes };
     let archives = [story.archive("archive").await];
     story.restore(&archives).await.unwrap();
+    // The first and the last damaged bytes of payloads. A frame may differ after its repair.
+    let ends = |bytes: Vec<u8>, end: usize| [&bytes[35..40], &bytes[end - 5..end]].concat();
     let contents = |ledger: &TestLedger| {
-        FILES.map(|(name, end)| {
-            ledger.copies(name).map(|it| fs::read(it).unwrap()[end - 10..end].to_vec())
-        })
+        FILES.map(|(name, end)| ledger.copies(name).map(|it| ends(fs::read(it).unwrap(), end)))
     };
     let intact = contents(&story.ledger);
     let damage = |ledger: &TestLedger| {
