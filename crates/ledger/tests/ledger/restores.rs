@@ -2,7 +2,7 @@
 
 use std::{fs, process::Command};
 
-use larkspur_archive::{Archive, Chunk, EncodedChunk, Head, Object};
+use larkspur_archive::{Archive, Chunk, EncodedChunk, Head, Object, fixtures::FaultyStore};
 use larkspur_ledger::{LedgerState, MemoryLog, Service, ServiceError};
 use larkspur_proof::{codec::Codec, fixtures::Log, merkle::History, *};
 
@@ -61,7 +61,11 @@ impl Story {
     }
 
     async fn archive_of(&self, name: &str, batches: &[Batch], inboxes: &[Inbox]) -> Archive {
-        let (archive, mut history) = (archive_in(&self.ledger, name), History::default());
+        Self::fill(archive_in(&self.ledger, name), batches, inboxes).await
+    }
+
+    async fn fill(archive: Archive, batches: &[Batch], inboxes: &[Inbox]) -> Archive {
+        let mut history = History::default();
         for (number, batches) in (0..).zip(batches.chunks(Chunk::LEN as usize)) {
             let batches = batches.iter().map(|it| it.to_bytes().into()).collect();
             archive.write_chunk(&EncodedChunk::new(Chunk(number), batches).unwrap()).await.unwrap();
@@ -264,6 +268,26 @@ async fn known_issue_a_running_ledger_does_not_leave_a_forks_losing_side() {
     if call(&ledger, 0, seen(&second)).await.is_err() {
         panic!("it needs its operator: {}", ledger.failure().await);
     }
+}
+
+/// Both archives are one store, so the read hangs in whichever is asked first. The last chunk is unsettled.
+#[tokio::test]
+async fn a_restore_goes_on_from_the_second_archive_when_the_first_begins_to_hang() {
+    let mut story = Story::of(3).await;
+    let store = FaultyStore::new();
+    let archive = Archive::new(store.clone(), story.ledger.fixture.committee.clone());
+    let archive = Story::fill(archive, &story.batches, &story.inboxes[..2]).await;
+    let archives = [archive.clone(), archive];
+    lose_directories(&mut story.ledger);
+    let hang = async {
+        for hung in [Object::Batches(Chunk(0)), Object::Round(Round(2)), Object::Batches(Chunk(2))]
+        {
+            store.hang_next_read(hung).await;
+        }
+    };
+    let both = async { tokio::join!(hang, story.restore(&archives)).1 };
+    let restored = tokio::time::timeout(std::time::Duration::from_secs(45), both).await;
+    assert_eq!(restored.expect("it waits for the first").unwrap(), story.log.last.height);
 }
 
 /// `closing-proofs` is copied before the change. Only the archive has it, or else only the backup's batches.

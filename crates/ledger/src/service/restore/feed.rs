@@ -1,10 +1,15 @@
 //! Giving the ledger its archives' rounds and batches. An archive may hold the losing side of a fork,
 //! so each round comes first, and says which batches to take.
 
-use futures::{StreamExt, future::join_all};
+use std::time::Duration;
+
+use futures::{
+    FutureExt, StreamExt, TryStreamExt,
+    stream::{self, FuturesUnordered},
+};
 use larkspur_archive::{Archive, Chunk, Error, Fault, Object, SettlingRound};
-use larkspur_proof::{Batch, ClosingProof, Committees, Header};
-use tokio::task::spawn_blocking;
+use larkspur_proof::{Batch, ClosingProof, Committees, Header, Height};
+use tokio::{task::spawn_blocking, time::timeout};
 
 use super::sources::{Sources, weight};
 use crate::{
@@ -15,6 +20,10 @@ use crate::{
         writer::{Command, Offer},
     },
 };
+
+const CHUNKS_AHEAD: usize = 4;
+/// How much longer than another an archive may take for unsettled batches.
+const PATIENCE: Duration = Duration::from_secs(5);
 
 impl Ledger {
     pub(super) async fn feed(&self, sources: &Sources) -> Result<(), ServiceError> {
@@ -56,46 +65,35 @@ impl Ledger {
         self.tip.borrow().posted.clone()
     }
 
-    /// Each archive goes on where the one before has stopped.
+    /// Each chunk comes from whichever archive gives it. One whose batches prove false is left out.
     async fn feed_settled(
         &self,
         sources: &Sources,
         round: &SettlingRound,
     ) -> Result<(), ServiceError> {
-        loop {
-            let (before, mut failures) = (self.posted_header(), Vec::new());
-            for archive in &sources.archives {
-                match self.feed_from(archive, round).await {
-                    Err(ServiceError::Archive(error)) => failures.push(error),
-                    fed => return fed,
+        let (mut sources, last) = (sources.clone(), round.header().settled_height);
+        while self.posted_header().height < last {
+            let (from, asked) = (self.posted_header().height.next(), sources.clone());
+            let read = |chunk: Chunk| {
+                let heights = (chunk.first().max(from), chunk.last().min(last));
+                asked.first_with_number(move |it| read_settled(it, heights, round))
+            };
+            let chunks = (Chunk::of(from).0..=Chunk::of(last).0).map(Chunk);
+            let mut reads = stream::iter(chunks).map(read).buffered(CHUNKS_AHEAD);
+            while let Some((number, batches)) = reads.try_next().await? {
+                let chunk = Chunk::of(self.posted_header().height.next());
+                match self.take(batches).await {
+                    Err(ServiceError::Archive(_)) if sources.archives.len() > 1 => {
+                        sources.archives.remove(number);
+                        sources = sources.with(sources.archives.clone());
+                    }
+                    taken => taken?,
+                }
+                // What was read ahead would leave a gap.
+                if self.posted_header().height < chunk.last() {
+                    break;
                 }
             }
-            if self.posted_header() == before {
-                return Err(failures
-                    .into_iter()
-                    .max_by_key(weight)
-                    .expect("there is an archive")
-                    .into());
-            }
-        }
-    }
-
-    async fn feed_from(
-        &self,
-        archive: &Archive,
-        round: &SettlingRound,
-    ) -> Result<(), ServiceError> {
-        let posted = self.posted_header().height;
-        let count = round.header().settled_height.0.saturating_sub(posted.0);
-        let batches = archive.batches(posted.next(), count.try_into().unwrap_or(u32::MAX));
-        let mut groups = batches.chunks(Chunk::LEN as usize);
-        while let Some(group) = groups.next().await {
-            let (batches, read) = until_failure(group);
-            if let Some(last) = batches.last() {
-                require_settled(archive, last.header(), round).await?;
-                self.take(batches).await?;
-            }
-            read?;
         }
         Ok(())
     }
@@ -103,10 +101,10 @@ impl Ledger {
     /// No round vouches for these, so it stops where two archives differ. It also stops before the end
     /// of an epoch, whose members the running ledger must hear first (G22f).
     async fn feed_unsettled(&self, sources: &Sources) -> Result<(), ServiceError> {
+        let mut archives = sources.archives.clone();
         while self.posted_header().height < sources.height {
             let (posted, round) = (self.posted_header(), self.tip.borrow().round());
-            let read = |it: &Archive| it.batches(posted.height.next(), Chunk::LEN as u32).collect();
-            let reads = join_all(sources.archives.iter().map(read)).await;
+            let reads = read_from_all(&mut archives, posted.height.next()).await;
             let (mut runs, reads): (Vec<_>, Vec<_>) = reads.into_iter().map(until_failure).unzip();
             runs.retain(|run| run.first().is_some_and(|it| it.header().follows(&posted)));
             let Some(longest) = runs.iter().max_by_key(|run| run.len()) else {
@@ -151,6 +149,42 @@ impl Ledger {
         let taken = async { Ok(self.ask(|to| Command::Post(batches, to)).await?.map(drop)?) };
         taken.await.map_err(ServiceError::Refused)
     }
+}
+
+/// The settled batches from `first` to `last`, or those before the first that cannot be read, if any.
+async fn read_settled(
+    archive: &Archive,
+    (first, last): (Height, Height),
+    round: &SettlingRound,
+) -> Result<Vec<Batch>, Error> {
+    let count = (last.next().0 - first.0) as u32;
+    let (batches, read) = until_failure(archive.batches(first, count).collect().await);
+    match batches.last() {
+        Some(last) => require_settled(archive, last.header(), round).await?,
+        None => read?,
+    }
+    Ok(batches)
+}
+
+/// A chunk's worth from each archive. It drops those that hang after another has given some.
+async fn read_from_all(
+    archives: &mut Vec<Archive>,
+    from: Height,
+) -> Vec<Vec<Result<Batch, Error>>> {
+    let (mut open, mut reads) = (FuturesUnordered::new(), Vec::new());
+    for archive in std::mem::take(archives) {
+        let read = archive.batches(from, Chunk::LEN as u32).collect::<Vec<_>>();
+        open.push(read.map(|read| (archive, read)));
+    }
+    let mut patience = Duration::MAX;
+    while let Ok(Some((archive, read))) = timeout(patience, open.next()).await {
+        if read.first().is_some_and(Result::is_ok) {
+            patience = PATIENCE;
+        }
+        archives.push(archive);
+        reads.push(read);
+    }
+    reads
 }
 
 /// Verifies the batch's certificate. If it closes its epoch, `known` gains the next committee.

@@ -39,7 +39,7 @@ pub(super) async fn pass_over(
     mut known: Committees,
 ) -> Result<bool, ServiceError> {
     let Some((archive, first)) = next_intact(sources, posted).await? else { return Ok(false) };
-    let sources = Sources { archives: [&[archive], &sources.archives[..]].concat(), ..*sources };
+    let sources = sources.with([&[archive], &sources.archives[..]].concat());
     let last_round = sources.first(|it| it.round(sources.round)).await?.inbox.round;
     let closed_ms = match last_round.header.settled_head.round {
         Round(0) => 0,

@@ -1,7 +1,11 @@
-//! The archives of a restore. Any of them may be down, damaged or behind.
+//! The archives of a restore. Any of them may be down, hung, damaged or behind.
 
-use futures::future::join_all;
+use std::{sync::Mutex, time::Duration};
+
+use futures::{FutureExt, TryFutureExt, future::join_all};
+use larkspur_api::Code;
 use larkspur_archive::{Archive, Chunk, Error, Fault, Object};
+use larkspur_base::fetch::Fetcher;
 use larkspur_proof::{Committees, Height, Round};
 
 #[derive(Clone)]
@@ -12,12 +16,18 @@ pub(super) struct Sources {
     pub(super) height: Height,
     /// The last round that any of them has.
     pub(super) round: Round,
+    fetcher: Fetcher,
 }
 
 impl Sources {
     /// It fails only if no archive can be used.
     pub(super) async fn of(archives: &[Archive]) -> Result<Self, Error> {
-        let mut sources = Self { archives: Vec::new(), height: Height(0), round: Round(0) };
+        let mut sources = Self {
+            archives: Vec::new(),
+            height: Height(0),
+            round: Round(0),
+            fetcher: Fetcher::default(),
+        };
         let (ends, mut failure) = (join_all(archives.iter().map(end)).await, None);
         for (number, (archive, end)) in archives.iter().zip(ends).enumerate() {
             match end {
@@ -45,19 +55,39 @@ impl Sources {
         }
     }
 
+    /// The same, with other archives or another order.
+    pub(super) fn with(&self, archives: Vec<Archive>) -> Self {
+        Self { archives, fetcher: Fetcher::default(), ..*self }
+    }
+
     /// What the first archive that has it gives. An outage is the failure that it prefers to report.
-    pub(super) async fn first<'a, T, F: Future<Output = Result<T, Error>>>(
+    pub(super) async fn first<'a, T, F: Future<Output = Result<T, Error>> + Send>(
         &'a self,
         read: impl Fn(&'a Archive) -> F,
     ) -> Result<T, Error> {
-        let mut failures = Vec::new();
-        for archive in &self.archives {
-            match read(archive).await {
-                Ok(found) => return Ok(found),
-                Err(error) => failures.push(error),
-            }
+        Ok(self.first_with_number(read).await?.1)
+    }
+
+    pub(super) async fn first_with_number<'a, T, F: Future<Output = Result<T, Error>> + Send>(
+        &'a self,
+        read: impl Fn(&'a Archive) -> F,
+    ) -> Result<(usize, T), Error> {
+        let failures = Mutex::new(Vec::new());
+        let keep = |error: Error| {
+            let is_down = matches!(error.fault, Fault::Unavailable(_));
+            failures.lock().expect("nothing panics while it is held").push(error);
+            if is_down { Code::Unreachable } else { Code::NotFound }.into()
+        };
+        let mut calls = Vec::new();
+        for (number, archive) in self.archives.iter().enumerate() {
+            let call = read(archive).map_ok(move |found| (number, found)).map_err(keep);
+            calls.push((number.to_string(), call.boxed()));
         }
-        Err(failures.into_iter().max_by_key(weight).expect("there is an archive"))
+        let found = self.fetcher.first(calls, Duration::MAX).await;
+        found.map(|(_, found)| found).map_err(|_| {
+            let mut failures = failures.lock().expect("nothing panics while it is held");
+            failures.drain(..).max_by_key(weight).expect("there is an archive")
+        })
     }
 }
 
