@@ -96,16 +96,20 @@ file_of_fields!(Preconfirmation, b"LKPC", 2, "a pre-confirmation", {
 #[derive(Clone, Debug)]
 pub struct Verifier {
     committees: Committees,
-    /// Newest first. The oldest is forgotten, and would merely be checked again.
-    known: VecDeque<ConfirmedHeader>,
+    /// In buckets by height, so that a search reads only one, and a clone shares them. Each has its
+    /// newest first. The oldest is forgotten, and would merely be checked again.
+    known: Vec<Arc<VecDeque<ConfirmedHeader>>>,
 }
 
 impl Verifier {
-    const REMEMBERED: usize = 512;
+    /// Both kinds of certificate for every batch of a default lifetime, at 32 batches a second. A
+    /// repeated transaction may be in any of those.
+    const REMEMBERED: usize = 2 * 300 * 32;
+    const BUCKETS: usize = 256;
 
     /// A verifier that knows no certificate yet.
     pub fn new(committees: impl Into<Committees>) -> Self {
-        Self { committees: committees.into(), known: VecDeque::new() }
+        Self { committees: committees.into(), known: vec![Arc::default(); Self::BUCKETS] }
     }
 
     /// What it trusts.
@@ -117,7 +121,9 @@ impl Verifier {
     pub fn learn(&mut self, proof: &ClosingProof) -> Result<bool, Error> {
         let learnt = self.committees.learn(proof);
         // What passed before may lie beyond the closing header.
-        self.known.retain(|known| self.committees.of(known.header()).is_ok());
+        for bucket in &mut self.known {
+            Arc::make_mut(bucket).retain(|known| self.committees.of(known.header()).is_ok());
+        }
         learnt
     }
 
@@ -130,10 +136,12 @@ impl Verifier {
 
     /// Accepts exactly what [`ConfirmedHeader::verify`] accepts, with that committee.
     pub fn verify_header(&mut self, certified: &ConfirmedHeader) -> Result<(), Error> {
-        if !self.known.contains(certified) {
+        let bucket = &mut self.known[Self::bucket_of(certified)];
+        if !bucket.contains(certified) {
             certified.verify(self.committees.of(certified.header())?)?;
-            self.known.truncate(Self::REMEMBERED - 1);
-            self.known.push_front(certified.clone());
+            let bucket = Arc::make_mut(bucket);
+            bucket.truncate(Self::REMEMBERED / Self::BUCKETS - 1);
+            bucket.push_front(certified.clone());
         }
         Ok(())
     }
@@ -157,6 +165,10 @@ impl Verifier {
                 && known.kind() == claimed.kind()
                 && (known.voucher().is_none() || claimed.voucher().is_some())
         };
-        self.known.iter().find(as_good).cloned()
+        self.known[Self::bucket_of(claimed)].iter().find(as_good).cloned()
+    }
+
+    fn bucket_of(certified: &ConfirmedHeader) -> usize {
+        (certified.header().height.0 % Self::BUCKETS as u64) as usize
     }
 }

@@ -71,3 +71,14 @@ proptest! {
         }
     }
 }
+
+/// A repeat may be in any of them, and checking one again takes a millisecond.
+#[test]
+fn a_verifier_remembers_the_certificates_of_a_minute() {
+    let fixture = Fixture::new(4);
+    let (mut log, mut verifier) = (fixture.log(), Verifier::new(fixture.committee.clone()));
+    let adopt =
+        |nth: u64| verifier.adopt(log.append(NOW_MS + 32 * nth, Vec::new()).certified.into());
+    let adopted = Vec::from_iter((0..60_000 / 32).map(adopt).map(Result::unwrap));
+    assert_eq!(adopted.iter().filter(|it| verifier.recall(it).is_none()).count(), 0);
+}
