@@ -28,8 +28,11 @@ const LEAST: u64 = cost(Load::BASE_BLOCK) / 2;
 /// Nor does it narrow below what the committee has shown that it can certify in this time, which
 /// with [`QUEUE_MS`] is within the median latency that is promised (P3).
 const PROVEN_MS: u64 = 250;
-/// That floor is only to carry the peak load, of which this is 350 ms.
-const PROVEN_MOST: u64 = 2 * cost(Load::BASE_BLOCK);
+/// That floor is only to carry the peak load, of which this is half a second.
+const PROVEN_MOST: u64 = 3 * cost(Load::BASE_BLOCK);
+/// How many full blocks may wait in all members' admission while work queues. That is 2.8 s of the peak
+/// load, so no shorter stall leaves as much. Under a high load it is half a second of that load (E7).
+const BACKLOG_BLOCKS: u64 = 16;
 /// The standing queue that a busy committee keeps: a tenth of the median latency that is promised
 /// (P3), which is about one block.
 pub const QUEUE_MS: u64 = 300 / 10;
@@ -81,6 +84,8 @@ pub struct Window {
     in_batches: Vec<u64>,
     /// What each lane has had certified, over about [`SAMPLES`] samples.
     lately: Vec<u64>,
+    /// What this member's lane has sent ahead of its pace.
+    ahead_of_pace: u64,
     /// Newest first.
     samples: VecDeque<Sample>,
     filling: Sample,
@@ -101,6 +106,7 @@ impl Window {
             batches: VecDeque::new(),
             in_batches: vec![0; lanes],
             lately: vec![0; lanes],
+            ahead_of_pace: 0,
             samples: VecDeque::new(),
             filling: Sample::default(),
             last_step: None,
@@ -128,25 +134,71 @@ impl Window {
     /// How much a lane may have unsequenced. Lanes that fill at the same moment cannot see each other
     /// yet, so it exceeds twice an equal share, or one full block, only by what it has just had certified.
     pub fn share(&self, lane: MemberId) -> u64 {
-        self.uncertified_share(lane).saturating_sub(self.in_batches[lane.index()])
+        self.sending_share(lane).saturating_sub(self.in_batches[lane.index()])
     }
 
     /// Pacing: how much of that it may send in `interval_ms`, so that its share is spread over the
     /// time that a certificate takes. Otherwise a share that is freed at once is sent at once, and
     /// lanes take turns to fill their links while the others' are idle.
     pub fn paced(&self, lane: MemberId, interval_ms: u64, round_trip_ms: u64) -> u64 {
-        self.uncertified_share(lane) * interval_ms.max(1)
-            / (CERTIFICATE_DELAYS * round_trip_ms / 2).max(1)
+        self.pace(lane, interval_ms.max(1), round_trip_ms).saturating_sub(self.ahead_of_pace)
+    }
+
+    fn pace(&self, lane: MemberId, interval_ms: u64, round_trip_ms: u64) -> u64 {
+        let queue_ms = if self.is_load_high { 0 } else { self.queue_ms().min(PROVEN_MS) };
+        self.sending_share(lane).saturating_mul(interval_ms)
+            / (CERTIFICATE_DELAYS * round_trip_ms / 2 + queue_ms).max(1)
+    }
+
+    /// A full bundle leaves before its interval is over, so it counts until its time has passed. That
+    /// would only slow the ramp of a committee that has no queue.
+    pub fn on_full_bundle(&mut self, cost: u64) {
+        self.ahead_of_pace += if self.is_busy() && !self.is_load_high { cost } else { 0 };
+    }
+
+    /// Counts the time since the last step, and says whether `me` is still ahead of its pace.
+    pub fn advance_pace(&mut self, me: MemberId, now_ms: u64, round_trip_ms: u64) -> bool {
+        let passed_ms = self.last_step.map_or(0, |(then_ms, ..)| now_ms - then_ms);
+        let due = self.pace(me, passed_ms, round_trip_ms);
+        self.ahead_of_pace = self.ahead_of_pace.saturating_sub(due);
+        self.ahead_of_pace > 0
+    }
+
+    /// The most that may wait for a lane that `holds` so much, if work queues at a quorum or at this
+    /// member. It is the lane's part of the committee's load, and at least an equal one.
+    pub fn backlog_limit(
+        &self,
+        (lane, holds): (MemberId, u64),
+        own_queue_ms: u64,
+        full_block: Load,
+    ) -> Option<u64> {
+        let short_ms = if self.is_load_high { HIGH_LOAD_QUEUE_MS } else { QUEUE_MS / 2 };
+        (own_queue_ms.max(self.queue_ms()) > short_ms).then(|| {
+            let uncertified = self.last_step.map_or(0, |(_, uncertified, _)| uncertified);
+            let own = holds + self.in_batches[lane.index()] + self.lately[lane.index()];
+            let all = own.max(uncertified + self.lately.iter().sum::<u64>());
+            let part = cost(full_block).saturating_mul(own) / all.max(1);
+            BACKLOG_BLOCKS * part.max(cost(full_block) / self.lately.len() as u64)
+        })
     }
 
     /// How much of a lane this member acknowledges (L4). It is above what an honest lane holds, as
     /// members' windows differ a little. It is what limits a Byzantine lane.
     pub fn allowance(&self, lane: MemberId) -> u64 {
-        (self.uncertified_share(lane) * 5 / 4).saturating_sub(self.in_batches[lane.index()])
+        let share = self.uncertified_share(lane, cost(Load::BASE_BLOCK));
+        (share * 5 / 4).saturating_sub(self.in_batches[lane.index()])
     }
 
-    fn uncertified_share(&self, lane: MemberId) -> u64 {
-        let at_once = cost(Load::BASE_BLOCK).min(2 * self.size / self.lately.len() as u64);
+    /// A lane that was idle begins with half a block, as all may be beginning at once.
+    fn sending_share(&self, lane: MemberId) -> u64 {
+        let block = cost(Load::BASE_BLOCK);
+        let is_proven = self.is_load_high || self.size > OPEN;
+        let warming = block.min(block / 2 + 4 * self.lately[lane.index()]);
+        self.uncertified_share(lane, if is_proven { block } else { warming })
+    }
+
+    fn uncertified_share(&self, lane: MemberId, most_at_once: u64) -> u64 {
+        let at_once = most_at_once.min(2 * self.size / self.lately.len() as u64);
         self.level.min(at_once + self.lately[lane.index()])
     }
 

@@ -1,6 +1,6 @@
 //! What an honest member's gateway does round the real admission component, and clients that flood.
 
-use larkspur_proof::{Committee, Transaction};
+use larkspur_proof::{Committee, Transaction, TxId};
 use larkspur_protocol::{
     Event, Load, Status,
     admission::{Admission, Credit, Flow, Terms},
@@ -44,6 +44,13 @@ impl Entry {
             Credit::of_lane(self.handed_over, status.lane, self.lane_limit, status.lane_share);
         self.admission.grant(if status.voting { credit } else { Credit::UNLIMITED });
         self.admission.has_turn()
+    }
+
+    /// The ids of what is refused after a step, as too much waits.
+    pub fn shed(&mut self, status: &Status) -> Vec<TxId> {
+        let shed = status.backlog_limit.map(|limit| self.admission.shed(limit)).unwrap_or_default();
+        shed.iter().for_each(|(flow, it)| self.admission.release(*flow, Load::of(it)));
+        shed.iter().map(|(_, transaction)| *transaction.id()).collect()
     }
 
     /// All that the credit allows. Checking signatures takes no time here, and a transaction's

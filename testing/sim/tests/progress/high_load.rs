@@ -35,8 +35,11 @@ fn a_block_of_the_largest_size_gets_no_honest_lane_barred() {
 #[test]
 #[should_panic(expected = "an honest leader was deposed")]
 fn known_issue_the_largest_bursts_of_signatures_depose_an_honest_leader() {
-    let scenario = attacked(0, 22, 10, &[LateCertificates, InstantHandover, LargestBursts]);
-    assert_nobody_deposed(&play(&scenario));
+    // Some seeds show it, and the search ends at the first.
+    for seed in (4..16).chain(0..4) {
+        let scenario = attacked(seed, 22, 10, &[LateCertificates, InstantHandover, LargestBursts]);
+        assert_nobody_deposed(&play(&scenario));
+    }
 }
 
 fn play_with_grown_blocks(attack: Attack) -> Outcome {
