@@ -15,12 +15,10 @@ With the queue in sight, the window fell to its floor, and the rate to 61,000 a 
 
 | | before | after |
 |---|---|---|
-| A sudden overload: the light client's longest wait, 4 seeds | 1,135 to 1,178 | 458 to 502 |
+| A sudden overload: the light client's longest wait, 4 seeds | 1,135 to 1,178 | 651 to 765 |
 | The same, with only the first fix | | 780 to 918 |
 | A flood of one member: its median | 277 to 312 (3 seeds) | 247 to 290 (20 seeds) |
 | The same: confirmed a second | 71,000 to 84,000 | at least 65,000, and 73,000 at the median |
-
-The first row is of a nearly final build.
 
 **What failed**, for the flood of one member: the first fix alone gave 292 to 320, pacing alone 277 to 293, and the two together 294 to 339. Counting slow checks without pacing let the rate fall to 58,000.
 Pacing a committee that has no queue slowed a cold jump of one lane to 150,000 a second, to a median of 415.
@@ -28,6 +26,6 @@ Pacing a committee that has no queue slowed a cold jump of one lane to 150,000 a
 **Tests.** `a_sudden_overload_makes_a_light_client_wait_over_a_second` and `a_flood_of_one_member_can_raise_a_light_clients_median_over_300_ms`, which were the expected failures.
 
 **Cost.** That cold jump has a median of 257, against about 235 with a full block at once. A flooded lane carries a few percent less.
-Two other expected failures needed other seeds.
+Two other expected failures now show on other seeds.
 
 **Not shown.** The run on 31 machines, with a median of 331 beside 400,000 a second, was under a high load for most of its time. We have not repeated it, and do not expect these fixes to change it.

@@ -279,3 +279,37 @@ impl BlockTree {
             .retain(|id, node| node.is_written || node.block().view >= view || kept.contains(id));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use larkspur_proof::fixtures::Fixture;
+
+    use super::*;
+
+    /// The member votes for a block in each view, and each view then fails.
+    #[test]
+    #[should_panic(expected = "blocks of failed views stay in memory")]
+    fn known_issue_blocks_of_failed_views_stay_in_memory_until_the_log_grows() {
+        let committee = Fixture::new(4).committee;
+        let root = Arc::new(ChainState::genesis(&committee));
+        let mut tree = BlockTree::new(committee, root.clone(), &[]).unwrap();
+        for view in 1..=1_000 {
+            let (views_ended, round, bundles, recovery_nonces, tc, plan) = Default::default();
+            let block = Arc::new(Block {
+                view: View(view),
+                parent: root.ballot.block,
+                log_time_ms: view,
+                views_ended,
+                round,
+                bundles,
+                recovery_nonces,
+                tc,
+                plan,
+            });
+            tree.insert(block.clone());
+            assert!(tree.take_unwritten(block.id()).is_some());
+            tree.forget_abandoned(View(view + 1), &[]);
+        }
+        assert!(tree.size() <= 512, "blocks of failed views stay in memory: {}", tree.size());
+    }
+}

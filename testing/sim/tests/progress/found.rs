@@ -72,7 +72,7 @@ fn a_committee_that_needs_members_which_are_far_behind_recovers_within_the_bound
 fn known_issue_a_faulty_source_can_delay_a_member_that_the_quorum_needs_beyond_the_bound() {
     // Few seeds show it, and the search ends at the first.
     let drawn = Scenario::draw(5_500_000_399);
-    for shift in 20..120 {
+    for shift in (20..120).rev() {
         let scenario = Scenario { seed: drawn.seed.wrapping_add(shift), ..drawn.clone() };
         assert_keeps(Promise::Liveness, &scenario, "a member caught up too late");
     }
