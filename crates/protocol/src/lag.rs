@@ -2,26 +2,35 @@
 
 use larkspur_safety::Safety;
 
+use crate::context::Context;
+
 /// This many batches behind, a member stops taking part until it has caught up.
 pub const BEHIND_BATCHES: u64 = 2 * crate::limits::UNCERTIFIED_BLOCKS;
 /// This many behind, it does not even keep the bundles and blocks that it is sent.
 const FAR_BEHIND_BATCHES: u64 = 500;
 /// A busy committee with the default timing makes a batch this often.
 const BATCH_MS: u64 = 32;
+/// [`BEHIND_BATCHES`] allows for a round trip of this. As much again is allowed for as distance.
+const NEAR_MS: u64 = 1_000;
 
 /// About how far the committee moves on in this time.
 pub fn batches_made_in(ms: u64) -> u64 {
     ms / BATCH_MS
 }
 
+/// How much further behind a very distant member may be, as what it fetches is a round trip old.
+pub fn distance_batches(cx: &Context) -> u64 {
+    batches_made_in(cx.peers.least_quorum_trip_ms().saturating_sub(NEAR_MS).min(NEAR_MS))
+}
+
 /// Whether the member follows consensus block by block, rather than by fetching batches.
-pub fn is_caught_up(safety: &Safety) -> bool {
-    safety.has_joined() && !is_behind_by(safety, BEHIND_BATCHES)
+pub fn is_caught_up(cx: &Context, safety: &Safety) -> bool {
+    safety.has_joined() && !is_behind_by(safety, BEHIND_BATCHES + distance_batches(cx))
 }
 
 /// Whether it has caught up and may sign.
-pub fn is_voting(safety: &Safety) -> bool {
-    is_caught_up(safety) && !safety.signer().is_recovering()
+pub fn is_voting(cx: &Context, safety: &Safety) -> bool {
+    is_caught_up(cx, safety) && !safety.signer().is_recovering()
 }
 
 /// Whether it lacks a block, or part of one, between its log and its highest QC. It then has nothing

@@ -14,7 +14,7 @@ use crate::{
     Recipient,
     clock::Repeat,
     context::Context,
-    lag::{batches_made_in, is_behind_by, is_caught_up},
+    lag::{batches_made_in, distance_batches, is_behind_by, is_caught_up},
     message::NonVoting,
 };
 
@@ -52,15 +52,15 @@ impl Withholding {
 
     /// Says that this member is behind, from when it lacks many batches until it has caught up.
     pub fn announce(&mut self, cx: &mut Context, safety: &Safety) {
-        if !is_caught_up(safety) {
+        if !is_caught_up(cx, safety) {
             self.outrun_ms = cx.clock.now_ms;
             if is_behind_by(safety, CLOSE_BATCHES) {
                 self.repeats.get_or_insert_default();
             }
         }
-        let close = CLOSE_BATCHES + batches_made_in(cx.round_trip_ms);
+        let close = CLOSE_BATCHES + batches_made_in(cx.round_trip_ms) + distance_batches(cx);
         let is_over = |_: &mut Repeat| {
-            is_caught_up(safety)
+            is_caught_up(cx, safety)
                 && (!is_behind_by(safety, close) || cx.clock.passed(self.outrun_ms, CLOSING_MS))
         };
         if self.repeats.take_if(is_over).is_some() {

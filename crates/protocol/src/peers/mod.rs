@@ -3,7 +3,10 @@
 
 mod buckets;
 
+use std::cmp::Reverse;
+
 use larkspur_proof::{MemberId, MemberSet};
+use larkspur_safety::tally::nth_highest;
 
 pub use self::buckets::{Buckets, PROOF_TOKENS};
 use crate::{clock::Clock, heartbeat};
@@ -50,13 +53,21 @@ pub struct Peers {
     overdue: MemberSet,
     /// Those that a quorum suspects (T9), as of the last step. They need not be silent yet.
     pub frozen: MemberSet,
+    least_quorum_trip_ms: u64,
 }
 
 impl Peers {
     pub fn new(me: MemberId, size: usize) -> Self {
         let silent = (0..size as u8).map(MemberId).filter(|&member| member != me).collect();
         let (overdue, frozen) = Default::default();
-        Self { me, peers: vec![Peer::default(); size], silent, overdue, frozen }
+        Self {
+            me,
+            peers: vec![Peer::default(); size],
+            silent,
+            overdue,
+            frozen,
+            least_quorum_trip_ms: 0,
+        }
     }
 
     pub fn link_up(&mut self, member: MemberId, now_ms: u64) {
@@ -86,6 +97,18 @@ impl Peers {
         let Peer { round_trip_ms: longest_ms, least_trip_ms, .. } = &mut self.peers[member.index()];
         *least_trip_ms = trip_ms.min(*least_trip_ms);
         *longest_ms = longest_ms.map(|ms| ms.min(ABSENT_MS) * 7 / 8).max(Some(trip_ms));
+    }
+
+    /// Works out how near a quorum is. The honest members are one, so Byzantine ones cannot lengthen that.
+    pub fn measure_quorum(&mut self, quorum: usize) {
+        let measured = self.peers.iter().filter(|it| it.round_trip_ms.is_some());
+        let trips_ms = measured.map(|it| it.least_trip_ms).chain([0]).map(Reverse);
+        self.least_quorum_trip_ms = nth_highest(trips_ms, quorum).map_or(0, |it| it.0);
+    }
+
+    /// The round trip to a quorum, without queues.
+    pub fn least_quorum_trip_ms(&self) -> u64 {
+        self.least_quorum_trip_ms
     }
 
     /// The shortest round trip over the present link, or 0 if none has been measured.

@@ -121,11 +121,15 @@ fn a_far_member_joins_with_or_without_a_restart() {
     }
 }
 
-/// The batches of one round trip and one report are then over 48, so it counts as behind (R11).
+/// The batches of one round trip and one report are then over 48, so it once counted as behind (R11).
 #[test]
-#[should_panic(expected = "the far member has not rejoined")]
-fn known_issue_a_member_with_a_round_trip_of_1_500_ms_does_not_rejoin_in_time() {
+fn a_member_with_a_round_trip_of_1_500_ms_does_not_rejoin_in_time() {
     assert_keeps(Promise::Liveness, &restarting_far_away(1_500), "the far member has not rejoined");
+}
+
+#[test]
+fn a_member_with_a_round_trip_of_2_s_rejoins() {
+    assert_keeps(Promise::Liveness, &restarting_far_away(2_000), "the far member has not rejoined");
 }
 
 /// Silence takes little longer than an honest answer from so far, and must still cost much more (R10).
