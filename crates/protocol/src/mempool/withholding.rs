@@ -41,20 +41,13 @@ pub struct Withholding {
     repeats: Option<Repeat>,
     /// When it was last too far behind to follow consensus.
     outrun_ms: u64,
-    lacked: u64,
     /// When bundles could first come again: a round trip after it last asked for them.
     resumed_ms: Option<u64>,
 }
 
 impl Withholding {
     pub fn new(size: usize) -> Self {
-        Self {
-            peers: vec![Peer::default(); size],
-            repeats: None,
-            outrun_ms: 0,
-            lacked: 0,
-            resumed_ms: None,
-        }
+        Self { peers: vec![Peer::default(); size], repeats: None, outrun_ms: 0, resumed_ms: None }
     }
 
     /// Says that this member is behind, from when it lacks many batches until it has caught up.
@@ -65,13 +58,7 @@ impl Withholding {
                 self.repeats.get_or_insert_default();
             }
         }
-        let k: u64 = std::env::var("K6").map_or(0, |it| it.parse().unwrap());
-        let lacked = safety.awaited_height().0.saturating_sub(safety.log().last().height.0);
-        if !is_caught_up(cx, safety) || (k > 0 && lacked + k <= self.lacked) {
-            (self.outrun_ms, self.lacked) = (cx.clock.now_ms, lacked);
-        }
         let close = CLOSE_BATCHES + batches_made_in(cx.round_trip_ms) + distance_batches(cx);
-        let close = if k == 1 { (close * 32).div_ceil(cx.tuning.block_ms.max(32)) } else { close };
         let is_over = |_: &mut Repeat| {
             is_caught_up(cx, safety)
                 && (!is_behind_by(safety, close) || cx.clock.passed(self.outrun_ms, CLOSING_MS))
