@@ -10,6 +10,7 @@ use larkspur_base::{BaseLedger, Finding, LastPosted, MEMBER_PAUSE, Monitor};
 use larkspur_proof::{Committee, MemberId};
 use larkspur_protocol::Event;
 use larkspur_store::Reader;
+use parking_lot::Mutex;
 use tokio::{
     sync::{mpsc, watch},
     time::timeout,
@@ -47,6 +48,31 @@ pub fn start(
     let posted = Posted { answers: monitor.posted.subscribe(), first_answer };
     tasks.spawn(ledger.run_monitor(monitor));
     (reports, posted)
+}
+
+/// The ledger's last up-to-date answer to a member in standby. It informs the member once that has a
+/// seat, even if the ledger is down by then (R19). Clones share their state.
+#[derive(Clone, Default)]
+pub struct StandbyAnswer(Arc<Mutex<Option<LastPosted>>>);
+
+impl StandbyAnswer {
+    /// Keeps each such answer.
+    pub async fn keep(self, Posted { mut answers, .. }: Posted) {
+        while answers.changed().await.is_ok() {
+            let answer = answers.borrow_and_update();
+            if answer.is_current && self.0.lock().replace(answer.clone()).is_none() {
+                tracing::info!(
+                    "the ledger has answered, so this member can take a seat without it"
+                );
+            }
+        }
+    }
+
+    /// What to give a new replica, before any newer answer. That nothing was posted may no longer be so.
+    pub fn event(&self) -> Option<Event> {
+        let header = self.0.lock().clone()?.header;
+        Some(header.map(Box::new).map_or(Event::Informed, Event::Posted))
+    }
 }
 
 /// The last posted header of each of the ledger's answers.

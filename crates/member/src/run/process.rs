@@ -33,6 +33,7 @@ use crate::{
     sizing::Sizing,
     upgrade,
     witnessing::Reports,
+    witnessing::StandbyAnswer,
 };
 
 /// Chunks of checked transactions on their way to the replica. Beyond this, the gateway refuses. The
@@ -72,6 +73,7 @@ pub(super) struct Process<'a> {
     pub shutter: CancellationToken,
     pub status: watch::Sender<Status>,
     pub metrics: Arc<Metrics>,
+    pub standby_answer: StandbyAnswer,
 }
 
 impl Member<'_> {
@@ -149,6 +151,7 @@ impl Member<'_> {
         let submissions = Submissions { queue, received: Load::default() };
         let process = Process {
             member: self,
+            standby_answer: StandbyAnswer::default(),
             stop,
             main,
             side,

@@ -56,7 +56,11 @@ impl Process<'_> {
         let mut replica = start(self.setup(known, seat, recovered), clocks.now())?;
         self.shutter.cancel();
         lane.into_iter().for_each(|lane| replica.inherit(lane));
-        posted.take().into_iter().for_each(|event| replica.handle(event, clocks.now()));
+        let earlier = self.standby_answer.event().filter(|_| !self.member.informed.is_set());
+        earlier
+            .into_iter()
+            .chain(posted.take())
+            .for_each(|event| replica.handle(event, clocks.now()));
 
         let Connected { links, inputs, input_sender, tasks: link_tasks } =
             self.plans.connector.connect(committee, seat);

@@ -54,8 +54,9 @@ impl Process<'_> {
         lane.iter().for_each(|lane| self.refuse(lane.transactions(), code));
 
         let tasks = Tasks::on(self.side);
-        let (witness, _) =
+        let (witness, posted) =
             witnessing::start(&tasks, (committee, None), &*self.base.ledger, self.reader.clone());
+        tasks.spawn(self.standby_answer.clone().keep(posted));
         background::start_in_standby(&tasks, &self.upkeep(known, witness));
         let feeds = self.feeds(known);
         // This thread has nothing else to do, so it also writes. That never awaits, and so is never cut short.
