@@ -72,10 +72,11 @@ impl Custody {
     }
 
     /// Waits until a leaver of `committee` may give up its copy of these settled batches. No copy
-    /// of theirs may be left on a member, so it verifies the archives' data too.
+    /// of theirs may be left on a member, so it verifies the archives' data too. That holds with the
+    /// stand-in as well, which is restored from them.
     pub async fn until_kept(&mut self, committee: &Committee, heights: RangeInclusive<Height>) {
         let (first, last) = heights.into_inner();
-        if self.kept == Kept::Settled || self.archives.is_empty() {
+        if self.archives.is_empty() {
             while self.check(committee, None).await.of_settled(last) < last {
                 if is_warning_due(&mut self.warned) {
                     tracing::warn!("this member must stay up: list the network's `archives`");

@@ -4,18 +4,21 @@
 
 use std::{fs, time::Duration};
 
+use larkspur_archive::{Chunk, Object};
 use larkspur_client::{Inclusion, Outcome, Route};
 use larkspur_harness::{
     cluster::Options,
     faults::{Action, Target},
+    layout::Setting,
 };
 use larkspur_proof::{MemberId, MemberSet, Preconfirmation};
 use tokio::{task::JoinSet, time::sleep};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
+    followers::start_follower,
     settlement::{forgetful, released_at_ms, settle_past},
-    stage::{Stage, committee_of, larkspur, metric, until},
+    stage::{Stage, committee_of, http_get, larkspur, metric, until},
     till::Till,
 };
 
@@ -115,6 +118,31 @@ async fn a_spare_that_reaches_only_the_ledger_does_not_replay_the_history() {
     let oldest = async || metric(spare, "larkspur_oldest_height").await;
     until("the spare has a log", async || oldest().await > Some(0)).await;
     assert!(oldest().await > Some(old.0), "it replays the history");
+    stage.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_leaver_waits_for_its_archive_though_the_stand_in_has_its_log() {
+    let settings =
+        vec![Setting::new("archives", vec!["../archive"]), Setting::new("tuning.idle_ms", 100)];
+    let mut stage = Stage::start(Options { settings, replacements: 1, ..committee_of(4) }).await;
+    let leaver = stage.config(MemberId(0)).admin_listen;
+    stage.hit(Action::Replace, MemberId(0)).await;
+    stage.cluster.finish_change().await.unwrap();
+    let closing = stage.cluster.committees().last_closing().unwrap().header().height;
+    // The second settlement comes a round after the leaver has seen its own epoch settle.
+    for _ in 0..2 {
+        let height = stage.till.confirm(1).await[0].header().height;
+        let has_seen = async || metric(leaver, "larkspur_settled_height").await >= Some(height.0);
+        until("the leaver sees a later batch settle", has_seen).await;
+    }
+    let readiness = http_get(leaver, "/readyz").await.unwrap();
+    assert!(readiness.ends_with("leaving\n"), "it may be switched off: {readiness}");
+
+    let _follower = start_follower(&stage, "--data follower --archive archive").await;
+    stage.cluster.switch_off_leavers().await.unwrap();
+    let last_chunk = format!("archive/{}", Object::Headers(Chunk::of(closing)));
+    assert!(stage.cluster.layout().dir().join(last_chunk).exists());
     stage.finish().await;
 }
 
