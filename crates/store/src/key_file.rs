@@ -2,11 +2,14 @@
 
 use std::{
     fs, io,
-    os::unix::fs::PermissionsExt,
+    os::unix::fs::{MetadataExt, PermissionsExt, chown},
     path::{Path, PathBuf},
 };
 
-use crate::small_file::{self, Writing};
+use crate::{
+    durable::sync_name,
+    small_file::{self, Writing},
+};
 
 /// Why a key file cannot be used.
 #[derive(Debug, thiserror::Error)]
@@ -32,6 +35,22 @@ pub enum KeysError {
 pub fn create(path: &Path, text: &str) -> Result<(), KeysError> {
     small_file::write(path, text.as_bytes(), Writing { mode: 0o600, ..Writing::NEW })
         .map_err(|error| KeysError::Create(path.to_owned(), error))
+}
+
+/// Durably moves the secret in `new` into the place of the one in `old`, which it erases.
+/// If `old` is a symbolic link, that place is the file which it leads to.
+pub fn replace(old: &Path, new: &Path) -> io::Result<()> {
+    if !old.is_symlink() {
+        return fs::rename(new, old).and_then(|()| sync_name(old));
+    }
+    // It may be on another file system, where no rename reaches.
+    let owner = fs::metadata(new)?;
+    small_file::write(old, &small_file::read(new)?, Writing { mode: 0o600, ..Writing::REPLACING })?;
+    // Only root may give a file away, and only root needs to.
+    _ = chown(old, Some(owner.uid()), Some(owner.gid()));
+    let linked = new.is_symlink().then(|| fs::canonicalize(new)).transpose()?;
+    let mut names = [new].into_iter().chain(linked.as_deref());
+    names.try_for_each(|name| fs::remove_file(name).and_then(|()| sync_name(name)))
 }
 
 /// Reads a key file. Its group may have access, as orchestrators mount secrets that way.

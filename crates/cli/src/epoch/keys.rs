@@ -1,7 +1,6 @@
 //! The two ends of a rotation: making a member's next keys, and erasing those that they replaced.
 
 use std::{
-    fs,
     io::{self, Write},
     path::PathBuf,
 };
@@ -97,11 +96,12 @@ pub async fn retire(args: RetireArgs, output: Output) -> Result {
         let text = "Now move `next_key_command` to `key_command`, and delete the old secret.";
         return output.print(&json!({ "erased": false }), text);
     }
-    let replace = || {
-        fs::rename(KeyRing::next_file(&config), &config.key)?;
-        larkspur_store::durable::sync_name(&config.key)
-    };
-    replace().with_context(|| format!("cannot replace {}", config.key.display())).advise("the old keys may go. If they are a credential, load the new one under this name, and delete the old")?;
+    larkspur_store::key_file::replace(&config.key, &KeyRing::next_file(&config))
+        .with_context(|| format!("cannot replace {}", config.key.display()))
+        .advise(
+            "the old keys may go. If they are a credential, load the new one under this name, and \
+             delete the old",
+        )?;
     let text = format!(
         "{} now has the new keys. Back it up, and delete every copy of the old one.",
         config.key.display()

@@ -9,7 +9,7 @@ mod submit;
 use std::{fmt, path::PathBuf, time::SystemTime};
 
 use anyhow::Context;
-use larkspur_client::{Client, Options};
+use larkspur_client::{Client, Code, Options};
 use larkspur_member::{Config, KeyRing, operator, protocol};
 use larkspur_proof::{Committees, Digest, Height, Plan, codec::Codec};
 use serde::Serialize;
@@ -79,7 +79,14 @@ pub async fn run(args: Args, output: Output) -> Result {
 /// A client, and all the committees that the network knows of now.
 async fn ask_network(trusted: &TrustArgs) -> Result<(Client, Committees)> {
     let client = user::connect(trusted, Options::default())?;
-    let known = client.refresh_committees().await.map_err(user::explain)?;
+    let known = client.refresh_committees().await.map_err(|error| match error.code() {
+        Some(Code::Unreachable) => user::explain(error).advise(
+            "see who is up with `larkspur status`. If the ledger is down and the committee file's \
+             members have all left or moved, pass --closing-proofs with the file `closing-proofs` \
+             from a current member's data directory",
+        ),
+        _ => user::explain(error),
+    })?;
     Ok((client, known))
 }
 

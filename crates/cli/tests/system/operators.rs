@@ -2,12 +2,15 @@
 
 use std::{
     fs::{self, File},
-    os::unix::fs::PermissionsExt,
+    os::unix::fs::{PermissionsExt, symlink},
     path::{Path, PathBuf},
 };
 
 use larkspur_client::{Client, MemberStatus, Options, Route};
-use larkspur_harness::faults::Action;
+use larkspur_harness::{
+    cluster,
+    faults::{Action, Target},
+};
 use larkspur_member::{Config, operator, protocol};
 use larkspur_proof::{Height, MemberId, Plan, codec::Codec};
 use rustix::process::{Signal, kill_process};
@@ -325,6 +328,57 @@ async fn retiring_keys_never_puts_a_stale_file_in_their_place() {
     until("the keys retire", async || larkspur(dir, retiring).await.0 == 0).await;
     assert!(fs::read(&key).unwrap() == old, "keys that have no seat were called the new ones");
     assert_eq!(run(dir, retiring).await["erased"], false);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn retiring_keys_erases_the_file_that_a_link_leads_to() {
+    let stage = Stage::start(committee_of(4)).await;
+    let dir = stage.cluster.layout().dir();
+    let vault = dir.join("vault");
+    fs::create_dir(&vault).unwrap();
+    let link = |path: &Path, name: &str| {
+        fs::rename(path, vault.join(name)).unwrap();
+        symlink(format!("../vault/{name}"), path).unwrap();
+    };
+    let mut rotated = Vec::new();
+    for name in &FOUNDERS[..2] {
+        let [key, next] = ["member.key", "member.key.next"].map(|it| dir.join(name).join(it));
+        link(&key, name);
+        run(dir, &format!("epoch new-keys --config {name}/member.toml --out {name}.json")).await;
+        rotated.push((name, fs::read(&next).unwrap(), key, next));
+    }
+    link(&dir.join("member-1/member.key.next"), "next");
+    sign(dir, &FOUNDERS, &plan(dir, "--rotate member-0.json --rotate member-1.json").await).await;
+    run(dir, "epoch submit plan.lkpl").await;
+    for (name, new, key, next) in rotated {
+        let retiring = format!("epoch retire-keys --config {name}/member.toml");
+        until("the keys retire", async || larkspur(dir, &retiring).await.0 == 0).await;
+        assert!(fs::read(vault.join(name)).unwrap() == new, "the old secret is left");
+        assert!(key.is_symlink() && fs::symlink_metadata(next).is_err());
+        assert_eq!(fs::metadata(key).unwrap().permissions().mode() & 0o777, 0o600);
+    }
+    assert_eq!(fs::read_dir(vault).unwrap().count(), 2, "the next rotation would miss a copy");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn with_no_founder_and_no_ledger_a_change_goes_through_as_the_error_advises() {
+    let mut stage = Stage::start(cluster::Options { replacements: 1, ..committee_of(4) }).await;
+    stage.cluster.apply(Action::Replace, Target::All).await.unwrap();
+    stage.cluster.switch_off_leavers().await.unwrap();
+    stage.cluster.wait_until_ready().await.unwrap();
+    assert_eq!(stage.till.confirm(1).await[0].header().epoch, 2);
+    stage.cluster.kill_ledger().await;
+    let dir = stage.cluster.layout().dir();
+    let (code, said) = larkspur(dir, "epoch plan").await;
+    let advice = said[0]["advice"].as_str().unwrap();
+    assert!(code == 1 && advice.contains("--closing-proofs"), "{said:?}");
+
+    let proofs = "--closing-proofs member-0-1/data/closing-proofs";
+    let operators = ["member-0-1", "member-1-1", "member-2-1", "member-3-1"];
+    sign(dir, &operators, &plan(dir, proofs).await).await;
+    run(dir, &format!("epoch show plan.lkpl {proofs}")).await;
+    run(dir, &format!("epoch submit plan.lkpl {proofs}")).await;
+    assert_eq!(stage.till.confirm(1).await[0].header().epoch, 3);
 }
 
 #[tokio::test(flavor = "multi_thread")]
