@@ -496,11 +496,27 @@ fn a_mistake_in_joining_does_not_cost_the_permit() {
     let more = format!(
         "refused 3 'not the agreed one' larkspur setup join --dir alder \
              --committee committee.json --fingerprint {wrong}
-         mkdir -p alder/data/lost+found
+         mkdir -p alder/data/{{lost+found,other}}
          refused 1 'not empty' {JOIN_ALDER}
-         rmdir alder/data/lost+found
+         rmdir alder/data/other
          {JOIN_ALDER}
          test -e alder/data/manifest"
+    );
+    follow_guide(CHECKED, &more);
+}
+
+#[test]
+fn joining_refuses_each_flag_that_an_existing_configuration_contradicts() {
+    let more = format!(
+        r#"mkdir -p alder/data/other
+         refused 1 'not empty' {JOIN_ALDER} --api-listen 127.0.1.1:7200
+         rmdir alder/data/other
+         for flag in standby ethereum-url=http://127.0.1.9/secret {{peer,api,admin}}-listen=127.0.1.1:9; do
+           refused 1 "--${{flag%=*}} is not the" {JOIN_ALDER} --$flag
+           test $(grep -v '^+' refusal | grep -c secret) = 0
+         done
+         {JOIN_ALDER} --api-listen 127.0.1.1:7200
+         test -e alder/data/manifest"#
     );
     follow_guide(CHECKED, &more);
 }

@@ -63,15 +63,15 @@ pub struct Args {
     /// On a network that settles on Ethereum: your own JSON-RPC node
     #[arg(long, value_name = "URL")]
     ethereum_url: Option<String>,
-    /// Where other members connect
-    #[arg(long, value_name = "ADDR", default_value = "0.0.0.0:7100")]
-    peer_listen: SocketAddr,
-    /// Where clients connect
-    #[arg(long, value_name = "ADDR", default_value = "0.0.0.0:7200")]
-    api_listen: SocketAddr,
-    /// Where health checks and metrics are served. Keep it private
-    #[arg(long, value_name = "ADDR", default_value = "127.0.0.1:7300")]
-    admin_listen: SocketAddr,
+    /// Where other members connect [default: 0.0.0.0:7100]
+    #[arg(long, value_name = "ADDR")]
+    peer_listen: Option<SocketAddr>,
+    /// Where clients connect [default: 0.0.0.0:7200]
+    #[arg(long, value_name = "ADDR")]
+    api_listen: Option<SocketAddr>,
+    /// Where health checks and metrics are served. Keep it private [default: 127.0.0.1:7300]
+    #[arg(long, value_name = "ADDR")]
+    admin_listen: Option<SocketAddr>,
 }
 
 pub fn run(args: &Args, output: Output) -> Result {
@@ -174,7 +174,11 @@ fn load_config(path: &Path) -> Result<Config> {
 /// Keeps the files that are there, so an operator may write its own, or try again.
 fn configure(args: &Args, path: &Path, committee: &Committee) -> Result<Config> {
     if !path.exists() {
-        let mut config = Config::new(args.peer_listen, args.api_listen, args.admin_listen);
+        let mut config = Config::new(
+            args.peer_listen.unwrap_or(([0, 0, 0, 0], 7100).into()),
+            args.api_listen.unwrap_or(([0, 0, 0, 0], 7200).into()),
+            args.admin_listen.unwrap_or(([127, 0, 0, 1], 7300).into()),
+        );
         config.ethereum_url.clone_from(&args.ethereum_url);
         if let Some(data) = &args.data {
             config.data = path::absolute(data)?;
@@ -189,14 +193,9 @@ fn configure(args: &Args, path: &Path, committee: &Committee) -> Result<Config> 
         }
     }
     let config = load_config(path)?;
-    for (flag, given, used) in
-        [("data", &args.data, Some(&config.data)), ("mirror", &args.mirror, config.mirror.as_ref())]
-    {
-        let [given, used] = [given.as_ref(), used].map(|it| it.map(path::absolute).transpose());
-        if given?.is_some_and(|given| used.ok().flatten() != Some(given)) {
-            return Err(anyhow!("--{flag} is not the `{flag}` of {}", path.display()))
-                .advise("that file is kept as it is: change it, or leave out the flag");
-        }
+    if let Some((flag, key)) = contradicted_flag(args, &config)? {
+        return Err(anyhow!("--{flag} is not the `{key}` of {}", path.display()))
+            .advise("that file is kept as it is: change it, or leave out the flag");
     }
     if config.committee.exists() {
         let there = committee::load(&config.committee)?;
@@ -205,6 +204,32 @@ fn configure(args: &Args, path: &Path, committee: &Committee) -> Result<Config> 
         create_json(&config.committee, committee.file())?;
     }
     Ok(config)
+}
+
+/// A flag that was given and that `config` does not agree with, and its key there.
+fn contradicted_flag(args: &Args, config: &Config) -> Result<Option<(&'static str, &'static str)>> {
+    fn differs<T: PartialEq>(given: Option<T>, used: Option<T>) -> bool {
+        given.is_some() && given != used
+    }
+    let absolute = |path: Option<&PathBuf>| path.map(path::absolute).transpose();
+    let flags = [
+        ("data", "data", differs(absolute(args.data.as_ref())?, absolute(Some(&config.data))?)),
+        (
+            "mirror",
+            "mirror",
+            differs(absolute(args.mirror.as_ref())?, absolute(config.mirror.as_ref())?),
+        ),
+        ("standby", "joins_later", args.standby && !config.joins_later),
+        (
+            "ethereum-url",
+            "ethereum_url",
+            differs(args.ethereum_url.as_ref(), config.ethereum_url.as_ref()),
+        ),
+        ("peer-listen", "peer_listen", differs(args.peer_listen, Some(config.peer_listen))),
+        ("api-listen", "api_listen", differs(args.api_listen, Some(config.api_listen))),
+        ("admin-listen", "admin_listen", differs(args.admin_listen, Some(config.admin_listen))),
+    ];
+    Ok(flags.into_iter().find_map(|(flag, key, differs)| differs.then_some((flag, key))))
 }
 
 /// The permit goes first: a crash in between leaves too few founding disks, never too many.
@@ -223,7 +248,9 @@ fn found(key: &Path, config: &Config, committee: &Committee) -> Result {
 /// Finds the everyday mistakes before they cost the permit.
 fn require_usable(data: &Path) -> anyhow::Result<()> {
     create_dir(data)?;
-    anyhow::ensure!(fs::read_dir(data)?.next().is_none(), "{} is not empty", data.display());
+    // A mount point counts as empty, though it has `lost+found`.
+    let is_empty = fs::read_dir(data)?.all(|it| it.is_ok_and(|it| it.file_name() == "lost+found"));
+    anyhow::ensure!(is_empty, "{} is not empty", data.display());
     let probe = data.join("probe");
     create(&probe, "")?;
     Ok(fs::remove_file(probe)?)
