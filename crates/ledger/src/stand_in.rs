@@ -39,6 +39,8 @@ pub const MAX_POST_BATCHES: usize = 256;
 /// With Linux's default buffers, one connection carries at most 4 MiB in a round trip.
 const BULK_CONNECTIONS: usize = 4;
 const CALL_TIMEOUT: Duration = Duration::from_secs(30);
+/// Longer than any round trip.
+const SLOW_STATUS: Duration = Duration::from_secs(1);
 const RECONNECT_PAUSE: Duration = Duration::from_millis(250);
 /// More rounds than a member reads ahead of its log.
 const REMEMBERED_ROUNDS: usize = 32;
@@ -200,9 +202,23 @@ impl StandIn {
     }
 
     /// The status as far as a poster needs it, also of a ledger that is catching up (G22f). That keeps
-    /// anyone but a member waiting first.
+    /// all but the members of its own epoch waiting first, so a slow call is hedged with an empty post.
     pub(crate) async fn status_for_posting(&self) -> Result<Status, Refusal> {
-        match self.status().await {
+        let by_empty_post = async {
+            loop {
+                sleep(SLOW_STATUS).await;
+                let request = self.request(v1::PostRequest::default());
+                match answer(self.client.clone().post(request)).await {
+                    Ok(posted) if posted.catching_up => return posted.status.unwrap_or_default(),
+                    _ => {}
+                }
+            }
+        };
+        let status = tokio::select! {
+            status = self.status() => status,
+            status = by_empty_post => self.verify_status(status),
+        };
+        match status {
             Err(Refusal { code: Code::CatchingUp, .. }) => Ok(self.post(Vec::new()).await?.status),
             status => status,
         }

@@ -148,6 +148,17 @@ async fn vouch(ledger: &TestLedger, members: &[u8], request: &v1::WitnessRequest
     }
 }
 
+fn store_with(ledger: &TestLedger, dir: &Path, batches: &[Batch]) -> Store {
+    let mut store = Store::open(dir, ledger.fixture.committee.clone(), Default::default()).unwrap();
+    for batch in batches {
+        store.ids.add(batch.header(), &batch.entries);
+        let own = Record::Batch(UncertifiedBatch::of(batch), Source::Inline);
+        let records = vec![own, Record::Certificate(batch.certified.clone())];
+        store.writer.commit(&Write { records, safety_state: Default::default() }).unwrap();
+    }
+    store
+}
+
 /// Runs three members' witnesses and posters on their directories in `dir`, with `batches` as their
 /// log, until `work` is done. They start with nothing but their disks.
 async fn with_members<T>(
@@ -157,13 +168,7 @@ async fn with_members<T>(
     work: impl Future<Output = T>,
 ) -> T {
     let (log_dir, committee) = (tempfile::tempdir().unwrap(), ledger.fixture.committee.clone());
-    let mut store = Store::open(log_dir.path(), committee.clone(), Default::default()).unwrap();
-    for batch in batches {
-        store.ids.add(batch.header(), &batch.entries);
-        let own = Record::Batch(UncertifiedBatch::of(batch), Source::Inline);
-        let records = vec![own, Record::Certificate(batch.certified.clone())];
-        store.writer.commit(&Write { records, safety_state: Default::default() }).unwrap();
-    }
+    let store = store_with(ledger, log_dir.path(), batches);
     let members = (0..3).map(|member| {
         let (own, id) = (dir.join(member.to_string()), MemberId(member));
         if fs::create_dir(&own).is_ok() {
@@ -618,4 +623,27 @@ async fn a_catch_up_waits_for_batches_that_were_posted_and_not_settled() {
     assert_is_catching_up(&ledger).await;
     ledger.post(&[&batch]).await.unwrap();
     assert_eq!(ledger.status().await.posted_height, 1);
+}
+
+/// As a member is, whose keys are of a later epoch than the old copy.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_poster_that_an_old_copy_does_not_know_posts_while_the_public_still_waits() {
+    let mut ledger = TestLedger::new();
+    let (old, round) = (Snapshot::of(&ledger), ledger.close().await.round);
+    let (dir, batch) = (tempfile::tempdir().unwrap(), ledger.fixture.log().append(1, Vec::new()));
+    let store = store_with(&ledger, dir.path(), &[batch]);
+    old.put_back(&mut ledger);
+    ledger.start().unwrap();
+    vouch(&ledger, &[0], &seen(&round)).await;
+    assert_is_catching_up(&ledger).await;
+    // Posters poll by the length of a round.
+    ledger.round_length = Duration::from_secs(1);
+    ledger.restart();
+    let public = ledger.base();
+    let is_posted = async || public.post(Vec::new()).await.unwrap().status.posted_height.0 == 1;
+    tokio::select! {
+        _ = poster::run(ledger.base(), store.reader.clone(), Role::Member(MemberId(0))) => unreachable!(),
+        _ = public.status() => panic!("the poster has waited as long as the public"),
+        () = eventually("it posts", is_posted) => {}
+    }
 }
