@@ -2,7 +2,6 @@
 
 use std::{io, sync::Arc, time::Duration};
 
-use futures::FutureExt;
 use larkspur_archive::Custody;
 use larkspur_base::{Base, Node};
 use larkspur_proof::{Committee, Committees};
@@ -13,11 +12,11 @@ use prometheus_client::registry::Registry;
 use tokio::{
     net::TcpListener,
     runtime::{self, Handle, Runtime},
-    sync::{mpsc, watch},
+    sync::{mpsc, oneshot, watch},
 };
 use tokio_util::sync::CancellationToken;
 
-use super::{Member, RunError, Start};
+use super::{Member, RunError, Start, gap};
 use crate::{
     Engine, Status, background,
     connector::Connector,
@@ -106,7 +105,17 @@ impl Member<'_> {
         let (epochs, stop) =
             (Arc::new(epochs.with_ledger(base.ledger.clone())), &stop.child_token());
         let (rival, halt) = (epochs.clone().until_rival(), stop.clone());
-        side.spawn(rival.map(move |()| halt.cancel()));
+        let gap =
+            gap::until_found(epochs.clone(), reader.clone(), self.custody(), base.batches.clone());
+        let (found_gap, mut lost) = oneshot::channel();
+        side.spawn(async move {
+            tokio::select! {
+                () = rival => {}
+                height = gap => { _ = found_gap.send(height) }
+            }
+            halt.cancel();
+        });
+        let base = Base { batches: self.archives.behind(base.batches), ..base };
         let listener = main.block_on(TcpListener::bind(config.peer_listen));
         let listener = listener.map_err(|error| RunError::Listen(config.peer_listen, error))?;
         let plans = Arc::new(Plans {
@@ -170,15 +179,20 @@ impl Member<'_> {
         let ended =
             process.run(Handover { recovered, submissions, lane: None, is_level: false }, start);
         epochs.require_no_rival()?;
-        ended
+        ended?;
+        lost.try_recv().map_or(Ok(()), |height| Err(RunError::Gap(height)))
     }
 
     fn connect(&self, runtime: &Handle, url: &str) -> Result<Base, RunError> {
         let _inside = runtime.enter();
         let member = self.keys.seat_in(&self.pinned).map(|seat| (seat.me, seat.keys.identity()));
         let node = Node { committee: &self.pinned, dir: &self.config.data, url, member };
-        let base = self.backend.connect(node)?;
-        Ok(Base { batches: self.archives.behind(base.batches), ..base })
+        Ok(self.backend.connect(node)?)
+    }
+
+    pub(super) fn custody(&self) -> Custody {
+        let copies = self.config.archive_copies.map_or(1, usize::from);
+        Custody::new(&self.pinned, self.archives.clone(), copies)
     }
 
     /// The longest time between two batches of a working committee, with one failed view.
@@ -264,11 +278,6 @@ impl Process<'_> {
 
     pub fn feeds(&self, known: &Arc<Committees>) -> Feeds {
         Feeds::new(known.clone(), self.base.batches.clone(), self.member.quiet())
-    }
-
-    pub fn custody(&self) -> Custody {
-        let Member { pinned, archives, config, .. } = self.member;
-        Custody::new(pinned, archives.clone(), config.archive_copies.map_or(1, usize::from))
     }
 
     pub fn upkeep<'a>(
