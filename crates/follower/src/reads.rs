@@ -59,6 +59,7 @@ pub fn router(shared: &Arc<Shared>) -> Router {
         .with_state(())
         .route_service(&grpc_path, MemberServer::new(Service(shared.clone())))
         .route("/v1/transactions", post(async || Refusal::from(Code::ReadOnly)))
+        .route("/v1/submissions", post(async || Refusal::from(Code::ReadOnly)))
         .route("/v1/status", get(status))
         .route("/v1/openapi.json", get(([(CONTENT_TYPE, "application/json")], document)))
         .merge(crate::excerpts::router(shared))

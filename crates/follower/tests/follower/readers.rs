@@ -63,8 +63,10 @@ async fn it_serves_its_log_again_after_a_restart_and_takes_no_transactions() {
     assert_eq!(found.verify(&stage.committee), Ok(expected.position()));
     assert!(stage.http("GET /", b"").await.1.starts_with(b"<!doctype html>"));
 
-    let (_, body) = stage.http("POST /v1/transactions", b"").await;
-    assert_eq!(serde_json::from_slice::<Value>(&body).unwrap()["code"], "read_only");
+    for request in ["POST /v1/transactions", "POST /v1/submissions"] {
+        let (_, body) = stage.http(request, b"").await;
+        assert_eq!(serde_json::from_slice::<Value>(&body).unwrap()["code"], "read_only");
+    }
 }
 
 /// Its newest batch is ahead of its clock, as if that were slow.

@@ -253,6 +253,7 @@ fn of_a_follower(network: &Network) -> Vec<Attack> {
         Attack::new(Kind::Garbage, "a false certificate", hand_in(uncertified.to_bytes())),
         Attack::new(Kind::Refused, "plain", submit),
         Attack::new(Kind::Refused, "plain", Request::post("/v1/transactions", "")),
+        Attack::new(Kind::Refused, "plain", Request::post("/v1/submissions", "")),
         Attack::get(Kind::Refused, "no such file", "/v1/alarms/{file}", "x"),
     ];
     [attacks, fixed(&["/livez", "/readyz", "/metrics"])].concat()
