@@ -58,6 +58,11 @@ impl Fault {
         matches!(self, Self::Missing | Self::Damaged(_))
     }
 
+    /// That of a round which was written while some of its headers were lost (X11).
+    pub fn partial_round() -> Self {
+        Self::damaged("it lists only some of the headers that it settles")
+    }
+
     pub(crate) fn damaged(why: impl ToString) -> Self {
         Self::Damaged(why.to_string())
     }

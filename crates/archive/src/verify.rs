@@ -261,7 +261,9 @@ impl<'a, F: FnMut(&Error)> Check<'a, F> {
             None => (number == Round(1)).then(Default::default),
         };
         let found = (round.header().parent, round.before.count(), round.before.root());
-        if expected.is_some_and(|expected| expected != found) {
+        if expected.is_some_and(|(parent, count, _)| parent == found.0 && count < found.1) {
+            self.fault(Fault::partial_round().of(Object::Round(number)));
+        } else if expected.is_some_and(|expected| expected != found) {
             self.fault(
                 Fault::foreign("it does not follow the round before").of(Object::Round(number)),
             );

@@ -168,31 +168,48 @@ impl Archive {
     /// Stores a round, once the archive has the batch that absorbs it (X5). `before` is the tree of
     /// the headers that earlier rounds settled. Returns that tree for the next round.
     pub async fn write_round(&self, inbox: Inbox, before: History) -> Result<History, Error> {
-        let (framed, after) = self.encode_round(inbox, before).await?;
+        let (round, framed, after) = self.encode_round(inbox, before).await?;
         self.create(&framed).await?;
-        self.confirm(&framed, || self.compare(&framed)).await?;
+        self.confirm(&framed, || self.compare_round(&round)).await?;
         Ok(after)
     }
 
     /// Reads a round back, after writing it again if it is missing or damaged.
     pub async fn confirm_round(&self, inbox: Inbox, before: History) -> Result<(), Error> {
-        let (framed, _) = self.encode_round(inbox, before).await?;
-        self.confirm(&framed, || self.compare(&framed)).await
+        let (round, framed, _) = self.encode_round(inbox, before).await?;
+        self.confirm(&framed, || self.compare_round(&round)).await
+    }
+
+    /// Either copy may have been written while some of its headers were lost (X11).
+    async fn compare_round(&self, ours: &SettlingRound) -> Result<(), Error> {
+        let number = ours.header().round;
+        let (object, theirs) = (Object::Round(number), self.unverified_round(number).await?);
+        if theirs.inbox != ours.inbox {
+            return Err(Fault::foreign("it is intact, and differs from this node's").of(object));
+        }
+        if theirs.before.count() > ours.before.count() {
+            return Err(Fault::partial_round().of(object));
+        }
+        if theirs.before.count() == ours.before.count() && theirs.before != ours.before {
+            return Err(Fault::foreign("it has other headers before its own").of(object));
+        }
+        Ok(())
     }
 
     async fn encode_round(
         &self,
         inbox: Inbox,
         before: History,
-    ) -> Result<(Framed, History), Error> {
+    ) -> Result<(SettlingRound, Framed, History), Error> {
         let header = inbox.round.header.clone();
         let object = Object::Round(header.round);
         let (after, digests) = self.extend(before.clone(), header.settled_height).await?;
         if after.root() != header.settled_root {
             return Err(Fault::foreign("it settles other headers than the archive has").of(object));
         }
-        let contents = SettlingRound { inbox, before, digests }.to_bytes();
-        Ok((Framed::new(object, header.network, vec![contents.into()]), after))
+        let round = SettlingRound { inbox, before, digests };
+        let framed = Framed::new(object, header.network, vec![round.to_bytes().into()]);
+        Ok((round, framed, after))
     }
 
     /// Where a writer resumes if the head names `round`: the last intact round up to that, and the

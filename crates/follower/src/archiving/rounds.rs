@@ -3,7 +3,7 @@
 use std::convert::Infallible;
 
 use futures::StreamExt;
-use larkspur_archive::{Chunk, Error, Object};
+use larkspur_archive::{Chunk, Error, Fault, Object};
 use larkspur_chain::Checkpoint;
 use larkspur_proof::{Height, Inbox, Round, RoundHeader, merkle::History};
 use tokio::time::timeout;
@@ -37,7 +37,22 @@ impl Archiver {
         }
     }
 
-    /// Writes again a round that is missing or damaged.
+    /// Reads a round, and checks that it lists every header that the round before does not settle.
+    pub(super) async fn check_round(&self, round: Round) -> Result<(), Error> {
+        let unlisted = self.archive().round(round).await?.before.count();
+        let is_partial = match self.archive().round(Round(round.0 - 1)).await {
+            _ if round == Round(1) => unlisted > 0,
+            Ok(previous) => unlisted > previous.header().settled_height.0,
+            // The scrub reports that one, and comes back to this one.
+            Err(_) => false,
+        };
+        if is_partial {
+            return Err(Error { object: Object::Round(round), fault: Fault::partial_round() });
+        }
+        Ok(())
+    }
+
+    /// Writes again a round that is missing, damaged or partial.
     pub(super) async fn repair_round(&self, round: Round) -> Result<(), Failure> {
         let repair = |inbox, before| self.archive().confirm_round(inbox, before);
         self.store_round(round, None, repair).await
@@ -51,10 +66,15 @@ impl Archiver {
         before: Option<History>,
         store: impl Fn(Inbox, History) -> F,
     ) -> Result<T, Failure> {
+        // The scrub then completes it as soon as it can.
+        let note_partial = |why| self.note_lost(Item::Round(round), &why);
         let mut before = match before {
             Some(before) => before,
             None => match self.history_after(Round(round.0 - 1)).await {
-                Err(failure) if failure.is_lasting() => self.history_after(round).await?,
+                Err(failure) if failure.is_lasting() => {
+                    note_partial(failure);
+                    self.history_after(round).await?
+                }
                 before => before?,
             },
         };
@@ -73,6 +93,7 @@ impl Archiver {
                     .await;
                     match self.confirm(chunk).await {
                         Err(failure) if failure.is_lasting() => {
+                            note_partial(failure);
                             let next = chunk.next().first().min(settled);
                             before = match self.history_through(next, round).await {
                                 Err(it) if it.is_lasting() => self.history_after(round).await?,

@@ -168,7 +168,7 @@ impl Archiver {
                 let batches = self.archive().verified_chunk(chunk).await;
                 batches.map(|it| it.iter().map(|&(_, bytes)| u64::from(bytes)).sum())
             }
-            Item::Round(round) => self.archive().round(round).await.map(|_| 0),
+            Item::Round(round) => self.check_round(round).await.map(|()| 0),
         };
         let failure = match checked {
             Err(error) if error.fault.is_repairable() => Failure::from(error),
@@ -185,6 +185,7 @@ impl Archiver {
             Item::Round(round) => {
                 let repaired = timeout(ROUND_TIMEOUT, self.repair_round(round)).await;
                 repaired.map_err(|_| Failure::NoRound(round))??;
+                self.check_round(round).await?;
             }
         }
         Ok(0)

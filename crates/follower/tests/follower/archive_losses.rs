@@ -154,3 +154,46 @@ async fn the_chunk_that_a_node_waits_for_is_repaired_ahead_of_the_scrub() {
     until_metric(&stage, "archive_repairs_total", 2).await;
     until_whole(&stage, 96).await;
 }
+
+#[tokio::test]
+async fn a_round_that_was_written_without_lost_headers_is_completed_once_they_are_back() {
+    let (mut stage, mut chain, store) = archiving().await;
+    stage.config.retention = None;
+    stage.start();
+    settle_and_absorb(&stage, grow(&mut chain, 40)).await;
+    settle_and_absorb(&stage, &mut chain).await;
+    let whole = add_chunk(&mut chain);
+    stage.serve(0..4, &chain);
+    let last_round = until_whole(&stage, whole).await.round;
+
+    wipe(&mut stage);
+    damage_at_the_ledger(&stage, chain.batches[0].entries.transactions()[0].bytes());
+    stage.script(0..4, Script { chain: chain.batches, pruned: 32, ..Script::default() });
+    let mut copies = Vec::new();
+    for object in [Object::Batches(Chunk(0)), Object::Headers(Chunk(0))] {
+        copies.push((object, store.peek(object).await));
+        store.poke(object, None).await;
+    }
+    let mut settling = last_round;
+    while archive(&stage).round(settling).await.unwrap().digest_at(Height(1)).is_none() {
+        settling = Round(settling.0 - 1);
+    }
+    let (object, good) = (Object::Round(settling), store.peek(Object::Round(settling)).await);
+    store.poke(object, None).await;
+    stage.config.role = Role::Follower;
+    stage.start();
+    assert_ne!(
+        Some(eventually("a part is written", async || store.peek(object).await).await),
+        good
+    );
+
+    stage.start();
+    until_metric(&stage, "archive_unrepaired", 2).await;
+    for (object, bytes) in copies {
+        store.poke(object, bytes).await;
+    }
+    eventually("it is completed", async || (store.peek(object).await == good).then_some(())).await;
+    let is_done = async || (stage.metric("archive_unrepaired").await == 0).then_some(());
+    eventually("nothing is reported as lost", is_done).await;
+    until_whole(&stage, whole).await;
+}
