@@ -2,15 +2,14 @@
 
 use std::{future::ready, ops::RangeInclusive, time::Duration};
 
-use futures::{StreamExt, TryStreamExt, future::join_all, stream, stream::FuturesUnordered};
-use larkspur_api::{
-    Code, Refusal,
-    v1::{StatusRequest, member_client::MemberClient},
-};
-use larkspur_base::{Batches, peers::dial};
+use futures::{StreamExt, future::join_all, stream, stream::FuturesUnordered};
+use larkspur_api::{member_client, v1::StatusRequest};
 use larkspur_chain::Kept;
 use larkspur_proof::{Committee, Header, Height, MemberId};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::{
+    task::spawn_blocking,
+    time::{Instant, sleep, timeout},
+};
 
 use crate::{Archive, Archives, Chunk, read::CHUNKS_AHEAD};
 
@@ -101,25 +100,6 @@ impl Custody {
         chunks.for_each_concurrent(CHUNKS_AHEAD, wait).await;
     }
 
-    /// Whether a log that needs `next` can never grow. An honest member of `committee` has let that
-    /// batch go, and the `ledger` and every archive answer that they lack it. An outage is no answer.
-    pub async fn is_lost(&self, committee: &Committee, ledger: &dyn Batches, next: Height) -> bool {
-        let_go_by_members(committee, None).await >= Some(next) && self.all_lack(ledger, next).await
-    }
-
-    async fn all_lack(&self, ledger: &dyn Batches, next: Height) -> bool {
-        let lacks = |answer: Option<Refusal>| {
-            answer.is_some_and(|it| {
-                matches!(it.code, Code::Pruned | Code::Internal) && !Archives::is_cold(&it)
-            })
-        };
-        let of_ledger =
-            async { timeout(ARCHIVE_TIMEOUT, ledger.read(next, 1).next()).await.ok()??.err() };
-        let read = |archive: Archive| async move { archive.batches(next, 1).try_next().await };
-        lacks(of_ledger.await)
-            && lacks(self.archives.read(read).await.err().map(Archives::refusal_for_a_node))
-    }
-
     /// The test by which members prune (X10), from `from` to the end of its chunk.
     /// A certificate stands in for the node's own header.
     async fn is_archived(&self, from: Height, reads_whole: bool) -> bool {
@@ -161,7 +141,8 @@ async fn let_go_by_members(committee: &Committee, me: Option<MemberId>) -> Optio
 
 /// Where a member says that its log begins, or 0 if that is empty.
 async fn oldest_height(url: String) -> Option<Height> {
-    let mut member = MemberClient::new(dial(url).await.ok()?);
+    // For `https`, this reads the system's roots from the disk.
+    let mut member = spawn_blocking(move || member_client(&url)).await.ok()?.ok()?;
     let status = timeout(MEMBER_TIMEOUT, member.status(StatusRequest {})).await.ok()?.ok()?;
     Some(Height(status.into_inner().oldest_height))
 }
@@ -181,34 +162,7 @@ fn let_go(oldest: &[Option<Height>], max_faulty: usize) -> Option<Height> {
 
 #[cfg(test)]
 mod tests {
-    use larkspur_base::fetch::Run;
-    use larkspur_proof::fixtures::Fixture;
-    use object_store::memory::InMemory;
-
     use super::*;
-
-    struct Refusing(Refusal);
-
-    impl Batches for Refusing {
-        fn read(&self, _: Height, _: u32) -> Run {
-            stream::iter([Err(self.0.clone())]).boxed()
-        }
-    }
-
-    #[tokio::test]
-    async fn a_batch_is_not_lost_while_a_source_is_down_unmounted_or_cold() {
-        let committee = Fixture::new(4).committee;
-        let archive = Archive::new(std::sync::Arc::new(InMemory::new()), committee.clone());
-        let custody = Custody::new(&committee, Archives::from_iter([archive.clone()]), 1);
-        let is_lost = async |refusal| custody.all_lack(&Refusing(refusal), Height(1)).await;
-        assert!(!is_lost(Code::Internal.into()).await);
-        archive.mark_present().await.unwrap();
-        assert!(is_lost(Code::Internal.into()).await);
-        let cold = crate::Fault::Cold.of(crate::Object::Batches(Chunk(0)));
-        for refusal in [Code::Unreachable.into(), Code::CatchingUp.into(), cold.into()] {
-            assert!(!is_lost(refusal).await);
-        }
-    }
 
     #[test]
     fn one_faulty_member_cannot_have_a_batch_skipped_that_another_may_hold() {

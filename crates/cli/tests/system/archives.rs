@@ -2,7 +2,6 @@
 
 use std::{
     fs,
-    os::unix::fs::FileExt,
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -131,37 +130,6 @@ async fn a_member_that_cannot_catch_up_says_what_it_lacks_and_whom_it_has_asked(
     until("it says so", async || http_get(admin, "/readyz").await.is_some_and(says)).await;
     until("it alerts", async || metric(admin, "larkspur_waits_for_history").await == Some(1)).await;
     until("it logs", async || stage.log(member).contains("lacks batch")).await;
-}
-
-#[tokio::test]
-async fn a_member_that_needs_a_batch_which_the_ledger_has_lost_starts_midway() {
-    let (mut stage, away) = (Stage::start(forgetful(10_000)).await, MemberId(3));
-    let held = stage.till.confirm(1).await[0].header().height;
-    stage
-        .status_once(away, "has a log", |it| {
-            it.oldest_height > Height(0)
-                && it.certified.as_ref().is_some_and(|it| it.header.height > held)
-        })
-        .await;
-    stage.hit(Action::Kill, away).await;
-    let lost = stage.till.confirm(1).await.remove(0);
-    let later = fill_files(&stage).await;
-    let _load = stage.till.keep_paying();
-    until_pruned(&stage, 0..3, later).await;
-
-    let (layout, part) = (stage.cluster.layout(), lost.transaction.as_ref().unwrap().bytes());
-    for dir in [layout.ledger_data(), layout.ledger_mirror()] {
-        let log = dir.join("batches/000000000001.log");
-        let at = fs::read(&log).unwrap().windows(part.len()).position(|it| it == part).unwrap();
-        let file = fs::File::options().write(true).open(log).unwrap();
-        file.write_all_at(&vec![0; part.len()], at as u64).unwrap();
-    }
-    stage.hit(Action::Restart, away).await;
-    stage.status_once(away, "starts midway", |it| it.oldest_height > lost.header().height).await;
-    stage.prove_that_it_signs(away).await;
-    let mut folders = fs::read_dir(stage.config(away).data.join("set-aside")).unwrap();
-    assert!(folders.any(|it| it.unwrap().path().join("000000000001.log").exists()));
-    assert!(!stage.log(away).contains("holds no safety state"));
 }
 
 /// The ledger still proves it by its position, and never says that it is absent.

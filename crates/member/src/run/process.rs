@@ -2,6 +2,7 @@
 
 use std::{io, sync::Arc, time::Duration};
 
+use futures::FutureExt;
 use larkspur_archive::Custody;
 use larkspur_base::{Base, Node};
 use larkspur_proof::{Committee, Committees};
@@ -12,11 +13,11 @@ use prometheus_client::registry::Registry;
 use tokio::{
     net::TcpListener,
     runtime::{self, Handle, Runtime},
-    sync::{mpsc, oneshot, watch},
+    sync::{mpsc, watch},
 };
 use tokio_util::sync::CancellationToken;
 
-use super::{Member, RunError, Start, gap};
+use super::{Member, RunError, Start};
 use crate::{
     Engine, Status, background,
     connector::Connector,
@@ -105,17 +106,7 @@ impl Member<'_> {
         let (epochs, stop) =
             (Arc::new(epochs.with_ledger(base.ledger.clone())), &stop.child_token());
         let (rival, halt) = (epochs.clone().until_rival(), stop.clone());
-        let gap =
-            gap::until_found(epochs.clone(), reader.clone(), self.custody(), base.batches.clone());
-        let (found_gap, mut lost) = oneshot::channel();
-        side.spawn(async move {
-            tokio::select! {
-                () = rival => {}
-                height = gap => { _ = found_gap.send(height) }
-            }
-            halt.cancel();
-        });
-        let base = Base { batches: self.archives.behind(base.batches), ..base };
+        side.spawn(rival.map(move |()| halt.cancel()));
         let listener = main.block_on(TcpListener::bind(config.peer_listen));
         let listener = listener.map_err(|error| RunError::Listen(config.peer_listen, error))?;
         let plans = Arc::new(Plans {
@@ -179,20 +170,15 @@ impl Member<'_> {
         let ended =
             process.run(Handover { recovered, submissions, lane: None, is_level: false }, start);
         epochs.require_no_rival()?;
-        ended?;
-        lost.try_recv().map_or(Ok(()), |height| Err(RunError::Gap(height)))
+        ended
     }
 
     fn connect(&self, runtime: &Handle, url: &str) -> Result<Base, RunError> {
         let _inside = runtime.enter();
         let member = self.keys.seat_in(&self.pinned).map(|seat| (seat.me, seat.keys.identity()));
         let node = Node { committee: &self.pinned, dir: &self.config.data, url, member };
-        Ok(self.backend.connect(node)?)
-    }
-
-    pub(super) fn custody(&self) -> Custody {
-        let copies = self.config.archive_copies.map_or(1, usize::from);
-        Custody::new(&self.pinned, self.archives.clone(), copies)
+        let base = self.backend.connect(node)?;
+        Ok(Base { batches: self.archives.behind(base.batches), ..base })
     }
 
     /// The longest time between two batches of a working committee, with one failed view.
@@ -278,6 +264,11 @@ impl Process<'_> {
 
     pub fn feeds(&self, known: &Arc<Committees>) -> Feeds {
         Feeds::new(known.clone(), self.base.batches.clone(), self.member.quiet())
+    }
+
+    pub fn custody(&self) -> Custody {
+        let Member { pinned, archives, config, .. } = self.member;
+        Custody::new(pinned, archives.clone(), config.archive_copies.map_or(1, usize::from))
     }
 
     pub fn upkeep<'a>(

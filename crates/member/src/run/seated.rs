@@ -141,7 +141,7 @@ impl Process<'_> {
         me: MemberId,
         inputs: mpsc::Sender<Input>,
     ) -> impl Future<Output = ()> + use<> {
-        let (mut custody, log) = (self.member.custody(), self.reader.clone());
+        let (mut custody, log) = (self.custody(), self.reader.clone());
         async move {
             while log.heights().is_none() {
                 let kept = custody.check(&committee, Some(me)).await;

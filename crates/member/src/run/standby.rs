@@ -104,7 +104,7 @@ impl Process<'_> {
         }
         let closing = known.last_closing().filter(|_| is_outdated);
         let last = closing.map_or(Height(u64::MAX), |closing| closing.header().height);
-        let mut custody = self.member.custody();
+        let mut custody = self.custody();
         loop {
             let batch = match standby.wanted() {
                 Wanted::Newest => match custody.check(known.newest(), None).await {
@@ -199,7 +199,7 @@ impl Process<'_> {
                 sleep(PAUSE).await;
             }
             let oldest = self.reader.heights().map_or(last_signed, |held| *held.start());
-            self.member.custody().until_kept(known.newest(), oldest..=last_signed).await;
+            self.custody().until_kept(known.newest(), oldest..=last_signed).await;
         }
         loop {
             let is_level = self.gateway.newest().is_some_and(|it| feeds.is_recent(&it.header));
