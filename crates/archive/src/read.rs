@@ -5,7 +5,6 @@ use std::{ops::Range, sync::Arc};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream, stream::BoxStream};
 use larkspur_api::{Code, Refusal};
-use larkspur_base::Batches;
 use larkspur_proof::{
     Batch, CertifiedHeader, ClosingProof, Committees, Header, Height, Round, codec::Codec,
 };
@@ -285,12 +284,6 @@ impl Archive {
 
 fn unreadable(object: Object) -> Error {
     Fault::damaged("its disk cannot read it").of(object)
-}
-
-impl Batches for Archive {
-    fn read(&self, from: Height, count: u32) -> BoxStream<'static, Result<Batch, Refusal>> {
-        self.batches(from, count).err_into().boxed()
-    }
 }
 
 /// What an unreachable store says may name its address, so only the operator is told that.

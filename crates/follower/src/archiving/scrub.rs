@@ -8,13 +8,11 @@ use std::{
 };
 
 use futures::{FutureExt, future::join_all};
-use larkspur_api::{ledger_client, member_client, v1};
+use larkspur_api::v1::{self, ledger_client::LedgerClient, member_client::MemberClient};
 use larkspur_archive::{Chunk, Fault, Object};
+use larkspur_base::peers::dial;
 use larkspur_proof::{Height, Round};
-use tokio::{
-    task::spawn_blocking,
-    time::{sleep, timeout},
-};
+use tokio::time::{sleep, timeout};
 
 use super::{Archiver, Failure, chunks::is_rival};
 
@@ -101,13 +99,12 @@ impl Archiver {
     /// The chunks that the ledger and the sources say that they wait for.
     async fn awaited(&self) -> BTreeSet<Chunk> {
         let of_source = |url: String| async move {
-            // For `https`, making a client reads the system's roots from the disk.
-            let mut source = spawn_blocking(move || member_client(&url)).await.ok()?.ok()?;
+            let mut source = MemberClient::new(dial(url).await.ok()?);
             Some(source.status(v1::StatusRequest {}).await.ok()?.get_ref().awaited_height)
         };
         let url = self.shared.config.committee.file().ledger.url.clone();
         let of_ledger = async move {
-            let mut ledger = spawn_blocking(move || ledger_client(&url)).await.ok()?.ok()?;
+            let mut ledger = LedgerClient::new(dial(url).await.ok()?);
             Some(ledger.status(v1::LedgerStatusRequest {}).await.ok()?.get_ref().awaited_height)
         };
         let urls = self.shared.sources.read().urls.clone();
