@@ -657,3 +657,38 @@ async fn a_spare_that_is_short_of_disk_says_so_and_accepts_no_plan() {
     let digest = plan(dir, "--add spare/entry.json").await;
     assert_refused(dir, &signing("spare", &digest), 4, "min_free_disk_mib").await;
 }
+
+/// Their restarts lose the nonces in the plan (N8), so only what they heard in standby informs them (R19).
+#[tokio::test(flavor = "multi_thread")]
+async fn joiners_that_restarted_after_signing_take_over_while_the_ledger_is_down() {
+    let mut stage = Stage::start(committee_of(4)).await;
+    let dir = &stage.cluster.layout().dir().to_owned();
+    let (mut joiners, mut changes) = (Vec::new(), Vec::new());
+    for (name, leaver) in ["a", "b", "c"].into_iter().zip(FOUNDERS) {
+        let joiner = Joiner::set_up(&stage, name).await;
+        let process = joiner.start();
+        until_readyz_says(&joiner.config, "standby").await;
+        joiners.push((joiner, process));
+        changes.push(format!("--replace {leaver}={name}/entry.json"));
+    }
+    let digest = plan(dir, &changes.join(" ")).await;
+    sign(dir, &[&FOUNDERS[..], &["a", "b", "c"]].concat(), &digest).await;
+    for (joiner, process) in &mut joiners {
+        process.kill().await.unwrap();
+        let log = dir.join(format!("logs/{}.log", joiner.name));
+        fs::remove_file(&log).unwrap();
+        *process = joiner.start();
+        let heard = "the ledger has answered";
+        until(heard, async || fs::read_to_string(&log).is_ok_and(|it| it.contains(heard))).await;
+    }
+    stage.cluster.kill_ledger().await;
+    // It is refused until the joiners have caught up and linked again.
+    let is_taken = async || larkspur(dir, "epoch submit plan.lkpl").await.0 == 0;
+    until("the plan is taken", is_taken).await;
+    for (joiner, _) in &joiners {
+        let is_voting =
+            |text: String| ["ok", "abstaining"].iter().any(|it| text.trim_end().ends_with(it));
+        let readyz = async || http_get(joiner.config.admin_listen, "/readyz").await;
+        until("a joiner is in sync", async || readyz().await.is_some_and(is_voting)).await;
+    }
+}
