@@ -4,6 +4,7 @@
 #     sudo LARKSPUR_BIN=target/release/larkspur testing/faults/check.sh [RUN...]
 #
 # It exits with 6 if a promise was broken. Logs and reports stay in $OUT, and $SEED repeats the choice of faults.
+# $FLAGS are passed on to run.py, and override those of the run.
 # The audit, the switch and the shim are built in $TOOLS, unless they are there already.
 set -euo pipefail
 here=$(dirname "$(realpath "$0")")
@@ -38,8 +39,12 @@ upgrade="--members 4 --mirrors --seconds 250 --rate 4000 --recorders 1 --away-se
 byzantine="--rate 2000 --recorders 1 --term-ms 2000 --gap-seconds 0"
 archived="--members 4 --rate 2000 --payload-bytes 1500 --recorders 1 --flood 1 --prune-by-archive --fault-seconds 4
           --gap-seconds 1 --away-seconds 30 --retention-seconds 1 --lifetime-ms 8000 --init=--max-lifetime-ms=12000"
-customers="--members 4 --seconds 270 --rate 1000 --recorders 1 --flood 1 --round-seconds 1
-           --sdk-python ${SDK_PYTHON:-$here/../../sdk/python/.venv/bin/python}"
+python=${SDK_PYTHON:-$here/../../sdk/python/.venv/bin/python}
+customers="--members 4 --seconds 270 --rate 1000 --recorders 1 --flood 1 --round-seconds 1 --sdk-python $python"
+together="--members 4 --spares 1 --seconds 480 --rate 500 --payload-bytes 8000 --recorders 1 --flood 1 --till
+          --prune-by-archive --retention-seconds 15 --lifetime-ms 10000 --init=--max-lifetime-ms=12000
+          --fault-seconds 4 --gap-seconds 1 --away-seconds 45 --episodes
+          together,together,rot,lose_the_ledgers_host,together,replace_all_without_archive,together,together"
 anvil=$(echo "$here"/../../contracts/node_modules/@foundry-rs/anvil-*/bin/anvil)
 declare -A runs=(
   # Disks that acknowledge syncs and do nothing. The check must find that confirmations were lost.
@@ -110,6 +115,10 @@ declare -A runs=(
   [customers-in-epochs]="$customers --spares 1 --fault-seconds 3 --gap-seconds 1 --episodes
                          epoch_replace,epoch_rotate,epoch_replace_by_a_newcomer,epoch_add,epoch_rotate_all,epoch_remove"
 
+  # Pruning, an archive, changes of committee and payments at once, with lost disks and flipped bits at every node.
+  [together]="$together --round-seconds 1 --sdk-python $python"
+  [together-on-ethereum]="$together --round-seconds 3 --anvil ${ANVIL:-$anvil} --watcher-archives"
+
   # Byzantine members. `attacks` plays each of larkspur-byzantine's, as far as its time goes.
   [attacks]="--members 4 --seconds 600 $byzantine --fault-seconds 6 --attacks all --episodes attack"
   [attacks-on-seven]="--members 7 --seconds 400 $byzantine --fault-seconds 8 --attacks all
@@ -144,7 +153,7 @@ for name; do
   echo "== $name"
   result=0
   "$here/run.py" --larkspur "$larkspur" --byzantine "$larkspur-byzantine" --provider "$larkspur-provider" \
-    --tools "$tools" --out "$out/$name" ${SEED:+--seed "$SEED"} ${runs[$name]:?no such run} || result=$?
+    --tools "$tools" --out "$out/$name" ${SEED:+--seed "$SEED"} ${runs[$name]:?no such run} ${FLAGS:-} || result=$?
   if [[ $name != control ]]; then
     ((result == 0)) || status=$result
   elif grep -q '^BROKEN p2_settles_there' <("$here/summary.py" "$out/$name"); then

@@ -56,6 +56,7 @@ class Cluster:
         images = memory if log_bytes < MAX_LOG_BYTES_IN_MEMORY else work
         self.ledger = Node(self, len(self.hosts) + 1, "ledger", [disk("ledger", images), disk("ledger-mirror", images)])
         self.archive = Archive(self, disk("archive", images)) if args.archive or args.prune_by_archive else None
+        self.archiver = self.ledger if args.watcher_archives else self.follower
         self.nodes = [*self.hosts, self.follower, self.ledger]
         self.attackers = self.members[self.n - self.f :] if args.attacks else []
         # This thread stays in the clients' namespace, so the threads that it starts from here on are there too.
@@ -156,11 +157,13 @@ class Cluster:
         follower.command = self._server(larkspur, "follower", follower)
         follower.command.append(f"--retention-seconds={args.retention_seconds}")
         if self.archive:
-            follower.command.append(f"--archive={self.archive.path}")
+            flag = "--archive" if self.archiver is follower else "--read-archive"
+            follower.command.append(f"{flag}={self.archive.path}")
         # The released follower serves no settlement.
         self.settlement_url = None if args.released else f"http://{follower.ip}:{SETTLEMENT_PORT}"
         if self.settlement_url:
             follower.command.append(f"--ledger-listen=0.0.0.0:{SETTLEMENT_PORT}")
+        self.ledger.url = f"http://{self.ledger.ip}:{BASE_PORT}"
         self.ledger.command = self.ledger_command(larkspur, net)
 
     def _server(self, larkspur, role, node):
@@ -169,6 +172,10 @@ class Cluster:
 
     def choose_ledger(self, net):
         """`init` has already laid out the stand-in."""
+
+    def client_settings(self):
+        """What the command line needs in its environment, beside the committee file."""
+        return []
 
     def ledger_command(self, larkspur, net):
         args, pruning = self.args, []

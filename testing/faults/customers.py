@@ -138,7 +138,7 @@ class Customers:
 
     def _settled(self) -> Iterator[Line]:
         """The customers' entries, up to one last transaction of our own."""
-        last = self.larkspur.must("submit", "--out=last.lkpc", "the end")["id"]
+        last = self.larkspur.must("submit", "--lifetime=10", "--out=last.lkpc", "the end")["id"]
         follow = [self.larkspur.binary, "--json", "follow", "--settled", "--from-height=1"]
         command = [*DIES_WITH_US, "timeout", "60", *follow, f"--committee={self.cluster.committee}"]
         with self.cluster.spawn(command, stdout=subprocess.PIPE) as feed:

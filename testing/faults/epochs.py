@@ -27,22 +27,34 @@ PATIENCE_SECONDS = 60
 
 class EpochEpisodes(UpgradeEpisodes):
     epoch = 1
+    # On Ethereum it does while the archive is down.
+    leaver_may_wait = False
     # Each is played once before any is played again.
     faults_to_come: tuple[Callable[[Submit], None], ...] = ()
 
     def epoch_replace(self) -> None:
-        c = self.c
-        [leaver], joiner = self._some(1), c.spares[0]
+        self._replace(*self._some(1))
+
+    def _replace(self, leaver: Node) -> None:
+        c, joiner = self.c, self.c.spares[0]
         seated = [joiner if it is leaver else it for it in c.members]
         self._change(seated, f"--replace={leaver.name}={joiner.entry}")
 
     def epoch_replace_by_a_newcomer(self) -> None:
-        """The spare is set up anew, with new keys and no log."""
+        self._renew_spare()
+        self.epoch_replace()
+
+    def _renew_spare(self) -> None:
+        """Sets it up anew, with new keys and no log."""
         c, spare = self.c, self.c.spares[0]
         c.kill([spare])
-        c.set_up_spare(spare)
+        c.play("wipe", [spare], c.set_up_spare, fault="dead")
         c.restart([spare])
-        self.epoch_replace()
+
+    def epoch_raise_limits(self) -> None:
+        limits = json.loads(Path(self.c.committee).read_text())["parameters"]
+        lifetime_ms = limits["max_lifetime_ms"] + 1000 * self.epoch
+        self._change(self.c.members, f"--max-lifetime-ms={lifetime_ms}")
 
     def epoch_add(self) -> None:
         joiner = self.c.spares[0]
@@ -71,6 +83,7 @@ class EpochEpisodes(UpgradeEpisodes):
         command = [
             "env",
             f"LARKSPUR_COMMITTEE={self.c.committee}",
+            *self.c.client_settings(),
             self.args.larkspur,
             "--json",
             "epoch",
@@ -124,6 +137,9 @@ class EpochEpisodes(UpgradeEpisodes):
         self.epoch += 1
         c.seat(seated)
         self._expect_roles("after the change")
+        # Seated again without its safety state, it would be one fault too many (N14).
+        if fault == self._wipe and c.spares and not self.leaver_may_wait:
+            self._renew_spare()
         self._depend_on([])
 
     def _carry_out(self, *copies: str) -> None:
@@ -147,11 +163,13 @@ class EpochEpisodes(UpgradeEpisodes):
     def _expect_roles(self, when: str) -> None:
         end = time.time() + PATIENCE_SECONDS
         for node in self.c.hosts:
-            role = "ok" if node in self.c.members else "standby"
-            while (said := http(f"{node.admin}/readyz")[1].strip()) != role and time.time() < end:
+            roles = ["standby"] + ["leaving"] * self.leaver_may_wait
+            roles = ["ok"] if node in self.c.members else roles
+            while (said := http(f"{node.admin}/readyz")[1].partition("\n")[0]) not in roles:
+                if time.time() > end:
+                    self.failures.append(f"{node.name} says {said} {when}")
+                    break
                 time.sleep(0.05)
-            if said != role:
-                self.failures.append(f"{node.name} says {said} {when}")
 
     # The faults. Each returns once the epoch has closed.
 

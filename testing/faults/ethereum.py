@@ -124,14 +124,23 @@ class EthereumCluster(Cluster):
         }
         threading.Thread(target=self._watch_rounds, daemon=True).start()
 
+    def client_settings(self) -> list[str]:
+        return [f"LARKSPUR_ETHEREUM_URL={self.rpc_url}"]
+
     def ledger_command(self, larkspur: str, net: Path) -> list[str]:
         node = f"--ethereum-url={self.provider_url}"
         self.follower.command.append(node)
+        self.ledger.url = f"http://{self.ledger.ip}:{BASE_PORT + 2}"
+        archiving = []
+        if self.archiver is self.ledger:
+            retention = f"--retention-seconds={self.args.retention_seconds}"
+            archiving = [f"--archive={self.archive.path}", retention]
         return [
             *(larkspur, "watch", f"--committee={self.committee}"),
             *(node, f"--ethereum-key={net}/poster.key", f"--data={self.ledger.disks[0].data}"),
             *(f"--ledger-listen=0.0.0.0:{BASE_PORT}", f"--admin-listen=0.0.0.0:{ADMIN_PORT}"),
             f"--listen=0.0.0.0:{BASE_PORT + 2}",
+            *archiving,
         ]
 
     def _mine(self) -> None:

@@ -17,9 +17,12 @@ from archive import CHUNK_BATCHES
 from cluster import Cluster
 from customers import Customers
 from episodes import SHUFFLED
-from ethereum import EthereumCluster, EthereumEpisodes
+from ethereum import EthereumCluster
+from stalls import Stalls
 from summary import PROMISE_BROKEN, summarise
 from system import DIES_WITH_US, http, now_ms, sh
+from till import Till
+from together import CombinedEpisodes
 
 # No episode begins in the last seconds of the load, so that all nodes can return.
 CALM_END_SECONDS = 45
@@ -40,6 +43,7 @@ def parse_arguments():
     flag("--anvil", type=path, help="settles on a local Ethereum chain, for the episodes `chain_...`; one recorder")
     flag("--provider", type=path, help="larkspur-provider, which --anvil needs, for the episodes `provider_...`")
     flag("--sdk-python", help="an interpreter that has the Python SDK, to run customers with")
+    flag("--till", action="store_true", help="also pays through the command line, and at the end proves every payment")
     flag("--falsify", help="the test of testing/audit/tests/mutated to run on the record, as a check of the check")
     flag("--seed", type=int, default=random.randrange(1 << 30), help="repeats the faults, though not the timing")
     flag("--seconds", type=int, default=600, help="of load")
@@ -64,6 +68,7 @@ def parse_arguments():
     flag("--mirrors", action="store_true", help="gives each member a mirror, for the episodes `mirror_...`")
     flag("--archive", action="store_true", help="has the follower write an archive")
     flag("--prune-by-archive", action="store_true", help="and all others prune by it, for the episodes `archive_...`")
+    flag("--watcher-archives", action="store_true", help="with --anvil: the watcher writes it, and the follower reads")
     flag("--term-ms", type=int, default=10_000)
     flag("--retention-seconds", type=int, default=2)
     flag("--round-seconds", type=float, default=3)
@@ -218,8 +223,9 @@ def run(cluster, args):
     os.mkdir(f"{cluster.work}/playing")
     clients = [start_recorder(cluster, args, number, until) for number in range(args.recorders)]
     customers = args.sdk_python and Customers(cluster)
+    till, stalls = args.till and Till(cluster), Stalls(cluster)
     time.sleep(6)
-    episodes = EthereumEpisodes(cluster, args, random.Random(args.seed))
+    episodes = CombinedEpisodes(cluster, args, random.Random(args.seed))
     if args.sdk_rate:
         steady = episodes.start_load(f"--rate={args.sdk_rate}", f"--seconds={int(until - time.time()) - 20}")
     played = play(cluster, args, episodes, until)
@@ -230,7 +236,11 @@ def run(cluster, args):
         steady.wait()
     assert all(client.wait() == 0 for client in clients), "a recorder failed"
     honest = [it for it in cluster.nodes if it not in cluster.attackers]
+    late = cluster.wait_ready(cluster.nodes, 90)
+    verdicts = [("serves_again", [f"{it.name} says {http(f'{it.admin}/readyz')[1]}"] * (it in late)) for it in honest]
+    verdicts += till.check() if till else []
     facts = {
+        "verdicts": verdicts + stalls.verdicts,
         "args": vars(args),
         "start_ms": cluster.start_ms,
         "episodes": played,
@@ -243,10 +253,13 @@ def run(cluster, args):
     with open(f"{args.out}/run.json", "w") as file:
         json.dump(facts, file)
     say(cluster, "checking")
-    check(cluster, args, episodes.histories)
-    if customers:
-        with open(f"{args.out}/customers.json", "w") as file:
-            json.dump(customers.check(), file)
+    try:
+        check(cluster, args, episodes.histories)
+        verdicts = customers.check() if customers else []
+    except (AssertionError, subprocess.CalledProcessError):  # As when a part of the log is lost.
+        verdicts = [("checks_finish", [traceback.format_exc()])]
+    with open(f"{args.out}/verdicts.json", "w") as file:
+        json.dump(verdicts, file)
     if args.falsify:
         falsify(cluster, args)
 

@@ -63,7 +63,7 @@ class Run:
         if self.args.get("falsify"):
             output = (self.directory / "falsified").read_text()
             yield "falsified", [output[-1000:]] * (" 1 passed" not in output)
-        for verdicts in self.read_all("customers.json"):
+        for verdicts in [facts["verdicts"], *self.read_all("verdicts.json")]:
             yield from verdicts
         for load in self.loads:
             yield "sdk_load", [it for it in load["violations"] if not it.startswith("P3")]
@@ -79,7 +79,10 @@ class Run:
         yield from ((name, 1, bool(problems)) for name, problems in self.players_checks())
 
     def broken_promises(self):
-        yield from (f"{name}: {it}" for name, problems in self.players_checks() for it in problems)
+        shown = Counter()
+        for name, problems in self.players_checks():
+            shown[name] += bool(problems)
+            yield from (f"{name}: {it}" for it in problems if shown[name] <= MAX_EXAMPLES)
         for report in self.reports:
             for name, tally in report["checks"].items():
                 if name != "p3_fast":
@@ -105,7 +108,7 @@ class Run:
         return p50_ms >= 300 or p99_ms >= 1000
 
     def print_slow(self, whose, at_ms, p50_ms, p99_ms):
-        begun = [f"{it['name']} {it['detail']}".strip() for it in self.episodes if it["began_ms"] <= at_ms + 5000]
+        begun = [f"{it['name']} {it['detail'][:60]}".strip() for it in self.episodes if it["began_ms"] <= at_ms + 5000]
         seconds = [it for it in self.idle if at_ms <= it[0] <= at_ms + 6000]
         idle = min((it[1] for it in seconds), default="?")
         stolen = max((percent for it in seconds for percent in it[2:]), default="?")

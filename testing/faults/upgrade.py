@@ -35,8 +35,8 @@ class CommandLine:
 
     def __call__(self, *words: str) -> tuple[int, dict[str, Any]]:
         """Returns the exit code, and the last object that it printed."""
-        setting = f"LARKSPUR_COMMITTEE={self.cluster.committee}"
-        command = ["env", setting, "timeout", "60", self.binary, "--json", *words]
+        settings = [f"LARKSPUR_COMMITTEE={self.cluster.committee}", *self.cluster.client_settings()]
+        command = ["env", *settings, "timeout", "60", self.binary, "--json", *words]
         done = subprocess.run(command, cwd=self.directory, capture_output=True, text=True)
         printed = [it for it in (done.stderr + done.stdout).splitlines() if it.startswith("{")]
         return done.returncode, json.loads(printed[-1]) if printed else {}

@@ -1,0 +1,106 @@
+"""Episodes in which features meet, on either ledger. They need --prune-by-archive and a spare."""
+
+# The rest of the player has no annotations.
+# mypy: allow-untyped-calls
+
+import time
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager, nullcontext, suppress
+
+from disk import Disk, flip_bit
+from ethereum import EthereumEpisodes
+from system import http
+
+# How long an operator waits for a leaver to be released, before it repairs the archive.
+LEAVING_SECONDS = 25
+EVENTS = [
+    "epoch_replace_by_a_newcomer",
+    "epoch_rotate_all",
+    "epoch_raise_limits",
+    "wipe_all_in_turn",
+    "rollback",
+    "follower_wipe",
+    "damage",
+    "rot",
+    "power_all",
+    "silence",
+]
+
+
+class CombinedEpisodes(EthereumEpisodes):
+    # Each is played once before any is played again.
+    events_to_come: tuple[str, ...] = ()
+
+    def together(self) -> None:
+        """Two changes or faults in a row, often while the archive or the follower is down."""
+        if len(self.events_to_come) < 2:
+            self.events_to_come += tuple(self.random.sample(EVENTS, len(EVENTS)))
+        events, self.events_to_come = self.events_to_come[:2], self.events_to_come[2:]
+        outages = {"nothing": nullcontext, "the follower": self._without_follower}
+        # On Ethereum, a leaver would wait for the archive.
+        if not (self.args.anvil and any(it.startswith("epoch") for it in events)):
+            outages["the archive"] = self.c.archive.outage
+        down = self.random.choice(sorted(outages))
+        self.detail += f"with {down} down"
+        with outages[down]():
+            for event in events:
+                self.detail += f"; {event} "
+                getattr(self, event)()
+                self._expect_ready(self.c.members, 90, f"after {event}")
+
+    @contextmanager
+    def _without_follower(self) -> Iterator[None]:
+        self.c.cut_power([self.c.follower])
+        yield
+        self.c.restart([self.c.follower])
+
+    def rot(self) -> None:
+        """Bits flip under running nodes of every kind: in each index, and in one other file."""
+        c = self.c
+        nodes = [*self._some(), c.follower, c.ledger]
+        for node in nodes:
+            files = node.disks[0].files()
+            other = self.random.choice(files)
+            self.detail += f"{node.name}: {other.name}. "
+            for path in {other, *(it for it in files if it.suffix == ".ids")}:
+                with suppress(FileNotFoundError):
+                    length = len(path.read_bytes().rstrip(b"\0"))
+                    flip_bit(path, self.random.randrange(max(length, 1)))
+        c.play("damage_disk", nodes, down=True)
+        self._wait(2)
+
+    def lose_the_ledgers_host(self) -> None:
+        """The node that the committee file names loses all its disks."""
+        if self.args.anvil:
+            self.c.replace_ledger_disks("wipe", "all", Disk.wipe)
+        else:
+            self.ledger_restore_from_nothing()
+
+    def replace_all_without_archive(self) -> None:
+        """Each leaver's disk goes as soon as it is released, and so do both followers' disks."""
+        c = self.c
+        with ExitStack() as outage:
+            outage.enter_context(c.archive.outage())
+            time.sleep(self.args.away_seconds)
+            for leaver in list(c.members):
+                if leaver is c.members[-1]:
+                    self._wipe_followers()
+                self.leaver_may_wait = True
+                self._replace(leaver)
+                self.leaver_may_wait = False
+                end = time.time() + LEAVING_SECONDS
+                while http(f"{leaver.admin}/readyz")[1].strip() != "standby":
+                    if time.time() > end:
+                        self.detail += ", and the leaver waits for the archive"
+                        self._wipe_followers()
+                        outage.close()
+                        self._expect_roles("once the archive is back")
+                        return
+                    time.sleep(0.1)
+                self._renew_spare()
+                self.detail += "; "
+
+    def _wipe_followers(self) -> None:
+        self.c.wipe([self.c.follower])
+        if self.args.anvil:
+            self.lose_the_ledgers_host()
