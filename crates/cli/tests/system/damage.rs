@@ -161,6 +161,8 @@ async fn every_kind_of_damage_on_every_member_at_once_loses_nothing() {
         harm(data, payload(&paid[0]), [flip, zero_block][member % 2]);
         zero_block(&files[1 + member % 3], 0);
         let (first, second) = (["safety.0", "safety.1"], ["manifest", "manifest.copy"]);
+        // A kill between the two writes leaves one current copy, and to damage that loses the state (W2).
+        fs::copy(data.join(first[1 - member % 2]), data.join(first[member % 2])).unwrap();
         for path in [first[member % 2], second[member / 2]].map(|name| data.join(name)) {
             [flip, zero_block, truncate, delete][member](&path, 40);
         }
