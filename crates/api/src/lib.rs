@@ -7,6 +7,7 @@ pub mod dial;
 pub mod fair_share;
 pub mod json;
 pub mod member_token;
+mod patience;
 mod refusal;
 #[cfg(feature = "server")]
 pub mod server;
@@ -22,6 +23,7 @@ pub use channel::{
     metered_channel,
 };
 pub use code::{Code, Retry};
+pub use patience::Patience;
 pub use refusal::{ErrorBody, Refusal};
 
 use larkspur_proof::{Batch, CertificateKind, Position, Round};

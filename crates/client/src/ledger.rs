@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use futures::{Stream, stream};
 use larkspur_api::{
-    Channel, Code, Refusal,
+    Channel, Code, Patience, Refusal,
     v1::{self, follow_request, follow_response, force_response, ledger_client::LedgerClient},
 };
 use larkspur_proof::{
@@ -151,8 +151,10 @@ impl Client {
     pub fn rounds(&self, from: Round) -> impl Stream<Item = Inbox> + Send + Unpin + use<> {
         let start = (self.clone(), from.max(Round(1)), None);
         Box::pin(stream::unfold(start, |(client, round, mut call)| async move {
+            let mut patience = Patience::default();
             loop {
-                match client.read_round(round, call.take()).await {
+                let read = patience.wait_for(client.read_round(round, call.take())).await;
+                match read.unwrap_or_else(|| Err(Error::timed_out())) {
                     Ok((inbox, call)) => return Some((inbox, (client, round.next(), call))),
                     Err(error) => tracing::debug!(%round, %error, "cannot read the ledger"),
                 }

@@ -15,7 +15,8 @@ use base64::{Engine, prelude::BASE64_STANDARD};
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryFutureExt, TryStreamExt, stream};
 use larkspur_api::{
-    Channel, ChannelError, Code, MAX_MESSAGE_BYTES, Refusal, channel, ledger_client, member_token,
+    Channel, ChannelError, Code, MAX_MESSAGE_BYTES, Patience, Refusal, channel, ledger_client,
+    member_token,
     v1::{self, epochs_client::EpochsClient, ledger_client::LedgerClient},
 };
 use larkspur_proof::{
@@ -321,8 +322,10 @@ impl StandIn {
     pub fn rounds(&self, from: Round) -> impl Stream<Item = Inbox> + Send + Unpin + use<> {
         let start = (self.clone(), from.max(Round(1)), None);
         Box::pin(stream::unfold(start, |(ledger, round, mut call)| async move {
+            let mut patience = Patience::default();
             loop {
-                match ledger.receive_round(round, &mut call).await {
+                let received = patience.wait_for(ledger.receive_round(round, &mut call)).await;
+                match received.unwrap_or_else(|| Err(Code::Unreachable.into())) {
                     Ok(inbox) => return Some((inbox, (ledger, round.next(), call))),
                     Err(refusal) => tracing::debug!(%round, %refusal, "cannot read the ledger"),
                 }

@@ -10,10 +10,11 @@ use larkspur_api::v1::{
     FollowRequest, FollowResponse, follow_request::From, follow_response::Item,
 };
 use larkspur_proof::{CertifiedHeader, Digest, FinalRound, Header, Height, codec::Codec};
+use tokio::time::timeout;
 use tonic::Streaming;
 
 use super::settlement::settled_elsewhere;
-use crate::{Client, Error};
+use crate::{Client, Error, ledger::LEDGER_TIMEOUT};
 
 /// How many batches of a backlog the first proof covers. It is small, so that they come soon.
 const FIRST_SPAN: u64 = 256;
@@ -45,7 +46,8 @@ impl Proved {
             let from = From::Height(last.header.height.next().0);
             let mut headers = Headers::open(client, Some(from)).await?;
             while last.header.height < round.header.settled_height {
-                let Next::Header(next) = headers.next().await? else { continue };
+                let next = timeout(LEDGER_TIMEOUT, headers.next()).await;
+                let Next::Header(next) = next.map_err(|_| Error::timed_out())?? else { continue };
                 let expected = (last.header.height.next(), digests.last());
                 if (next.header.height, Some(&next.header.parent)) != expected {
                     return Err(Error::UNRELATED_PROOF);

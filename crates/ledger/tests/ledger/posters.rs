@@ -313,6 +313,31 @@ async fn a_member_holds_few_posts_however_many_it_is_assigned() {
     }
 }
 
+#[tokio::test]
+async fn a_member_posts_again_after_a_false_answer_to_its_probe() {
+    let (ledger, certified) = (TestLedger::new(), Certified::default());
+    certified.grow(&ledger, &mut ledger.fixture.log(), 0);
+    let posts = Arc::new(AtomicU64::new(0));
+    let counted = posts.clone();
+    let liar = Router::new().fallback(async move |request: Request| {
+        if !request.uri().path().ends_with("/Post") {
+            return grpc_answer(&v1::LedgerStatus { round_ms: 300, ..Default::default() });
+        }
+        counted.fetch_add(1, SeqCst);
+        let (posted_height, round_ms) = (1 << 40, 1 << 40);
+        let status = Some(v1::LedgerStatus { posted_height, round_ms, ..Default::default() });
+        grpc_answer(&v1::PostResponse { status, ..Default::default() })
+    });
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let base = StandIn::new(&url, ledger.fixture.committee.clone()).unwrap();
+    tokio::select! {
+        () = server::serve(listener, liar, Default::default(), std::future::pending()) => unreachable!(),
+        never = poster::run(base, certified, Role::Member(MemberId(0))) => match never {},
+        () = eventually("it posts again", async || posts.load(SeqCst) > 1) => {}
+    }
+}
+
 /// A client takes a status among the headers as it does one in trailers.
 fn grpc_answer(message: &impl Message) -> ([(&'static str, &'static str); 2], Vec<u8>) {
     let length = (message.encoded_len() as u32).to_be_bytes();
