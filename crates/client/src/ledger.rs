@@ -14,7 +14,8 @@ use larkspur_proof::{
 use tonic::Streaming;
 
 use crate::{
-    ChainSource, Client, Error, certificates::off_thread, error::answer, ethereum::unsigned_receipt,
+    ChainSource, Client, Error, Inclusion, Key, certificates::off_thread, error::answer,
+    ethereum::unsigned_receipt,
 };
 
 /// A ledger that is catching up refuses after 20 s (G22f). One that starts with no quorum may take longer (G22b).
@@ -62,8 +63,7 @@ impl Client {
     /// finalized block has the slot. The receipt has no signature.
     pub async fn force(&self, transaction: &Transaction) -> Result<Forced, Error> {
         if self.is_on_ethereum() {
-            let slot = self.node()?.force(transaction.clone()).await?;
-            return Ok(Forced::Accepted(unsigned_receipt(*transaction.id(), slot)));
+            return self.force_on_ethereum(transaction).await;
         }
         let request = v1::ForceRequest { transaction: transaction.bytes().clone() };
         let response = self
@@ -83,6 +83,21 @@ impl Client {
             }
         };
         if id == *transaction.id() { Ok(forced) } else { Err(Error::UNRELATED_PROOF) }
+    }
+
+    async fn force_on_ethereum(&self, transaction: &Transaction) -> Result<Forced, Error> {
+        let id = *transaction.id();
+        let refusal = match self.node()?.force(transaction.clone()).await {
+            Ok(slot) => return Ok(Forced::Accepted(unsigned_receipt(id, slot))),
+            Err(refusal) => refusal,
+        };
+        // The contract sees only headers, so it also says this of a transaction that has settled.
+        if refusal.code == Code::Expired
+            && let Ok(Some(Inclusion::Settled(proof))) = self.ledger_inclusion(Key::Id(id)).await
+        {
+            return Ok(Forced::Settled(Box::new(proof)));
+        }
+        Err(refusal.into())
     }
 
     /// Calls the ledger. If it is not at its address, and the members know a newer one, calls it there.

@@ -7,7 +7,7 @@ use std::{
 
 use http_body_util::{BodyExt, Full};
 use larkspur_api::v1::{Standing, standing::Proof};
-use larkspur_client::{Client, Code, EthereumNode, Fate, Key, Options};
+use larkspur_client::{Client, Code, EthereumNode, Fate, Forced, Key, Options};
 use larkspur_ethereum::Ethereum;
 use larkspur_follower::{Config, Follower};
 use larkspur_proof::{
@@ -194,4 +194,20 @@ async fn ones_own_follower_shows_what_is_dead_though_the_node_has_dropped_its_ev
     let client = Client::new(committee, options).unwrap();
     let fate = within("its fate is known", client.wait_fate(&unsent)).await;
     assert!(matches!(fate, Ok(Fate::Dead(_))), "{fate:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn forcing_a_settled_transaction_after_its_expiry_gives_its_settlement_proof() {
+    let mut options = on_ethereum(1);
+    options.parameters.max_lifetime_ms = 10_000;
+    let stage = Stage::start(options).await;
+    let unsent = stage.client.draft(b"never sent", Duration::ZERO).sign(&stage.till.key);
+    let paid = stage.till.confirm(1).await.remove(0);
+    within("it settles", stage.client.wait_honoured(&paid)).await.unwrap();
+    stage.round_once("it expires", |it| it.closed_ms > paid.id.expiry_ms()).await;
+    let again = within("it ends", stage.client.force(paid.transaction.as_ref().unwrap())).await;
+    let is_proved = matches!(&again, Ok(Forced::Settled(it)) if it.position() == paid.position());
+    assert!(is_proved, "{again:?}");
+    let refusal = within("it ends", stage.client.force(&unsent)).await.unwrap_err();
+    assert_eq!(refusal.code(), Some(Code::Expired));
 }
