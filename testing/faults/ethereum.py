@@ -132,7 +132,7 @@ class EthereumCluster(Cluster):
         self.follower.command.append(node)
         self.ledger.url = f"http://{self.ledger.ip}:{BASE_PORT + 2}"
         archiving = []
-        if self.archiver is self.ledger:
+        if self.archive and self.archiver is self.ledger:
             retention = f"--retention-seconds={self.args.retention_seconds}"
             archiving = [f"--archive={self.archive.path}", retention]
         return [

@@ -5,6 +5,9 @@ a second. It must then have logged a warning, and not be ready. If the archive h
 writer must have logged one.
 """
 
+# The rest of the player has no annotations.
+# mypy: allow-untyped-calls
+
 import json
 import re
 import threading

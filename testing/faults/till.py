@@ -4,6 +4,9 @@ No server may deny a payment that has settled, or call a confirmed one dead. At 
 client must be able to prove every one.
 """
 
+# The rest of the player has no annotations.
+# mypy: allow-untyped-calls
+
 import json
 import threading
 import time

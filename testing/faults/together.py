@@ -4,13 +4,14 @@
 # mypy: allow-untyped-calls
 
 import time
-from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager, nullcontext, suppress
+from collections.abc import Callable, Iterator
+from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext, suppress
 
 from disk import Disk, flip_bit
 from ethereum import EthereumEpisodes
 from system import http
 
+Outage = Callable[[], AbstractContextManager[None]]
 # How long an operator waits for a leaver to be released, before it repairs the archive.
 LEAVING_SECONDS = 25
 EVENTS = [
@@ -36,7 +37,10 @@ class CombinedEpisodes(EthereumEpisodes):
         if len(self.events_to_come) < 2:
             self.events_to_come += tuple(self.random.sample(EVENTS, len(EVENTS)))
         events, self.events_to_come = self.events_to_come[:2], self.events_to_come[2:]
-        outages = {"nothing": nullcontext, "the follower": self._without_follower}
+        outages: dict[str, Outage] = {
+            "nothing": nullcontext,
+            "the follower": self._without_follower,
+        }
         # On Ethereum, a leaver would wait for the archive.
         if not (self.args.anvil and any(it.startswith("epoch") for it in events)):
             outages["the archive"] = self.c.archive.outage
