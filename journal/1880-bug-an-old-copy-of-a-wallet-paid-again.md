@@ -27,3 +27,8 @@ Meanwhile it cannot force a new key past a silent committee. The search holds it
 
 **Left.** A snapshot of the whole machine, or of the volume on another machine, changes nothing that a wallet can see. Nor does a copy that has only its mark and is put in another place, or one that only 0.2.0 has used. A store of the caller's own, in TypeScript, has no files to go by.
 `known_issue_an_old_copy_of_a_wallet_pays_a_key_again` has two directories of which neither shows a sign, and so stays.
+
+**Corrections.** An independent tester broke this fix in eight ways. "Files, by any tool" was false of hard links ([1892](1892-bug-a-backup-of-hard-links-paid-again.md)).
+Two senders hid each other's payments ([1893](1893-bug-one-sender-hid-a-snapshot-from-another.md), [1894](1894-bug-a-second-sender-searched-too-little.md)).
+The search ended too early, and now takes five minutes instead of one ([1895](1895-bug-a-shorter-lifetime-ended-a-search-early.md)).
+Two were regressions ([1891](1891-bug-a-busy-senders-copy-overran-its-deadline.md), [1896](1896-bug-an-unknown-payment-had-no-transaction.md)), and two stay open ([1897](1897-bug-two-copies-that-still-pay-again.md)).

@@ -12,3 +12,5 @@ A pre-confirmation of a closed epoch that is over five minutes old must also be 
 
 **Left.** A till that reaches nobody honest is an offline verifier. To refuse then would stop every shop whose link is down.
 A submission or feed from an old file still does not wait for the ledger, as confirmations must not depend on it. To fool one takes a retired member's address as well as a quorum of keys.
+
+**Correction.** The cost was higher for a till that timed its checks out: every check failed while the ledger was silent ([1890](1890-bug-a-till-with-a-timeout-took-nothing.md)).

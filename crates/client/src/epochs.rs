@@ -44,7 +44,7 @@ pub(crate) struct LedgerWatch {
     /// When the members were last asked where the ledger is. It is locked while they are.
     searched: Mutex<Option<Instant>>,
     /// When a merchant's check must next ask for closing proofs. It is locked while one does.
-    refresh_due: Mutex<Option<Instant>>,
+    refresh_due: Arc<Mutex<Option<Instant>>>,
 }
 
 impl Client {
@@ -106,19 +106,25 @@ impl Network {
     }
 
     /// Asks for closing proofs, unless that has just been done: the ledger, or else the members.
-    pub async fn refresh_if_due(&self) {
-        let mut due = self.ledger_watch.refresh_due.lock().await;
+    pub async fn refresh_if_due(self: &Arc<Self>) {
+        let mut due = self.ledger_watch.refresh_due.clone().lock_owned().await;
         if due.is_some_and(|at| Instant::now() < at) {
             return;
         }
+        // It outlasts a caller that gives up, or else each later one would begin again.
+        let network = self.clone();
+        _ = self.runtime.spawn(async move { *due = Some(network.refresh().await) }).await;
+    }
+
+    /// Returns when the next refresh is due.
+    async fn refresh(&self) -> Instant {
         let ask = |url| self.ask_ledger(url, self.pinned.epoch());
         if join_all(self.ledger_urls().into_iter().map(ask)).await.iter().any(Result::is_ok) {
-            *due = Some(Instant::now() + FRESH_FOR);
-            return;
+            return Instant::now() + FRESH_FOR;
         }
         let servers = Vec::from_iter(self.roster().servers().flat_map(Server::channel));
         join_all(servers.into_iter().map(|it| self.ask(it, self.pinned.epoch()))).await;
-        *due = Some(Instant::now() + UNANSWERED_FOR);
+        Instant::now() + UNANSWERED_FOR
     }
 
     /// Waits until the ledger has answered once, or has failed to.

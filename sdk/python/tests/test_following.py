@@ -3,8 +3,9 @@
 import asyncio
 import hmac
 import json
+import socket
 from collections.abc import AsyncIterator, Awaitable, Callable
-from contextlib import AsyncExitStack, aclosing
+from contextlib import AsyncExitStack, aclosing, suppress
 from dataclasses import dataclass
 from functools import partial
 from hashlib import sha256
@@ -297,3 +298,20 @@ async def test_retired_keys_do_not_fool_an_online_till_that_has_an_old_file(
             with pytest.raises(failure):
                 await sell(held.encoded)
         assert (await sell(held.encoded)).proof == held
+
+
+async def test_a_till_that_times_its_checks_out_sells_while_the_ledger_is_silent(
+    network: Start,
+) -> None:
+    world, _ = await network(2, 2)
+    known, held = Committees(world.pinned, b"".join(world.closings)), world.proof
+    with socket.create_server(("127.0.0.1", 0)) as silent:
+        options = Options(ledger_url=f"http://127.0.0.1:{silent.getsockname()[1]}")
+        async with AsyncExitStack() as stack:
+            stack.push_async_exit(till := Client(known, options))
+            sell = partial(till.verify_payment, sender=None, payload=held.transaction.payload)
+            for _ in range(30):
+                with suppress(TimeoutError):
+                    assert (await asyncio.wait_for(sell(held.encoded), 1)).proof == held
+                    return
+    pytest.fail("every check timed out")

@@ -6,6 +6,7 @@ import shutil
 import signal
 import subprocess
 import sys
+import time
 from contextlib import aclosing
 from dataclasses import replace
 from pathlib import Path
@@ -325,10 +326,33 @@ async def outcome(call, *arguments):
 BACKUP = "rm -r w && cp -a old w"
 # A snapshot of a volume brings back the very same files.
 SNAPSHOT = "cat old/tally > w/tally; rm w/6b.* w/63.*"
+# As after `cp -al`: the backup's tally is a hard link, and so has grown too.
+LINKS = "ln -f w/tally old/tally && rm -r w && mv old w"
+
+
+async def begin_search(client, key, dir):
+    """Has a copy choose the time to search, which must outlast any lost attempt.
+
+    Returns the file that says so, and where that time starts.
+    """
+    began_ms = time.time_ns() // 1_000_000
+    payment = await Wallet(Faulty(client, crash, 0.1), key, dir, lifetime_ms=1_000).cancel("unused")
+    assert isinstance(payment, Unknown), "it did not search"
+    (gap,) = dir.glob("copy.*")
+    from_ms, until_ms = map(int, gap.read_text().split())
+    assert until_ms >= began_ms + client.committees.pinned.parameters.max_lifetime_ms
+    assert payment.transaction.expiry_ms == 0
+    return gap, from_ms
+
+
+async def shorten_search(client, dir):
+    """Nothing is in flight, so the test need not wait for five minutes."""
+    gap, from_ms = await begin_search(client, KEY, dir)
+    gap.write_text(f"{from_ms} {time.time_ns() // 1_000_000 + 1_000}\n")
 
 
 @pytest.mark.parametrize(
-    ("was_used", "restore"), [(True, BACKUP), (False, BACKUP), (True, SNAPSHOT)]
+    ("was_used", "restore"), [(True, BACKUP), (False, BACKUP), (True, SNAPSHOT), (True, LINKS)]
 )
 async def test_an_old_copy_finds_in_the_log_what_it_lacks(it, tmp_path, was_used, restore):
     def shell(script):
@@ -340,11 +364,44 @@ async def test_an_old_copy_finds_in_the_log_what_it_lacks(it, tmp_path, was_used
         await outcome(wallet.pay, "first", b"1")
     shell("cp -a w old")
     paid, other = [(await outcome(wallet.pay, key, b"2")).transaction for key in "kc"]
+    await asyncio.gather(*(it.client.submit(KEY.sign(it.client.committee, b"")) for _ in range(20)))
     shell(restore)
+    await shorten_search(it.client, tmp_path / "w")
     copy = Wallet(it.client, KEY, tmp_path / "w", lifetime_ms=1_000)
     assert (await outcome(copy.pay, "k", b"2")).transaction == paid
     assert (await outcome(copy.cancel, "c")).transaction == other
     assert (await outcome(wallet.pay, "new", b"2")).transaction not in (paid, other)
+    assert len(list(tmp_path.glob("w/found.*"))) <= 16, "each find costs two syncs"
+
+
+async def test_one_senders_payments_hide_nothing_from_another(it):
+    made_ms, dir = time.time() * 1000, Path(it.dir)
+    assert isinstance(await outcome(it.wallet.pay, "k", b"1"), Paid)
+    (dir / "tally").write_bytes(b"")
+    _, from_ms = await begin_search(it.client, SenderKey.generate(), dir)
+    assert from_ms <= made_ms - it.client.committees.pinned.parameters.max_lifetime_ms
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.RaisesExc(AssertionError, match="it was paid"))
+async def test_known_issue_a_copy_misses_what_the_last_release_paid(it):
+    copy = Path(shutil.copytree(it.dir, f"{it.dir}-copy"))
+    # 0.2.0 writes an attempt with a random salt.
+    Path(it.dir, "6b.0.lktx").write_bytes(KEY.sign(it.client.committee, it.payload).encoded)
+    assert isinstance(await outcome(it.wallet.pay, "k", it.payload), Paid)
+    await shorten_search(it.client, copy)
+    assert isinstance(await outcome(Wallet(it.client, KEY, copy).cancel, "k"), Paid), "it was paid"
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.RaisesExc(AssertionError, match="it was paid"))
+async def test_known_issue_a_copy_of_only_the_mark_without_its_time_is_a_new_wallet(it, tmp_path):
+    (dir := tmp_path / "w").mkdir()
+    (mark := dir / "larkspur-wallet").touch()
+    os.utime(mark, (0, 0))
+    assert isinstance(await outcome(Wallet(it.client, KEY, dir).pay, "k", b"1"), Paid)
+    for file in dir.iterdir():
+        file.unlink()
+    mark.touch()
+    assert await Wallet(it.client, KEY, dir).cancel("k") != Cancelled(), "it was paid"
 
 
 async def test_a_copy_elsewhere_signs_nothing_until_it_has_searched_or_is_vouched_for(it):

@@ -12,7 +12,7 @@ import {
   readJson,
   readLines,
 } from "./http.js";
-import { Members } from "./members.js";
+import { Members, noAnswer } from "./members.js";
 import type { Committee } from "./proof/committee.js";
 import { Committees, type Trusted } from "./proof/epochs.js";
 import { ensure, ProofError } from "./proof/error.js";
@@ -38,7 +38,7 @@ import {
 import { checkSigned, type Transaction } from "./proof/transaction.js";
 import { type Code, isFinal, Refusal } from "./refusal.js";
 import { Searches, type Source } from "./search.js";
-import { Scope, sleep } from "./time.js";
+import { MAX_TIMER_MS, Scope, sleep } from "./time.js";
 import { abortable } from "./transport.js";
 import { Verifier } from "./verifier.js";
 import { SafetyViolation } from "./violation.js";
@@ -162,7 +162,7 @@ export class Ledger {
     expected: ExpectedPayment,
     options: CallOptions = {},
   ): Promise<Paid> {
-    if (!roundIn(proof)) await this.#epochs.refreshIfDue(this.#memberUrls());
+    if (!roundIn(proof)) await this.#refreshIfDue(options);
     const paid = await this.verifyOwn(proof, expected, options);
     if (!paid.preconfirmation) return paid;
     const { epoch, logTimeMs } = paid.preconfirmation.certified.header;
@@ -173,6 +173,17 @@ export class Ledger {
     });
     if (settled) return paid;
     throw new Refusal("pending", "Its committee has retired, and it has not settled.");
+  }
+
+  /** The refresh goes on if this call gives up. */
+  async #refreshIfDue({ timeoutMs = DEFAULT_TIMEOUT_MS, signal }: CallOptions): Promise<void> {
+    const scope = new Scope(signal);
+    const isDone = await Promise.race([
+      this.#epochs.refreshIfDue(this.#memberUrls()).then(() => true),
+      sleep(Math.min(timeoutMs, MAX_TIMER_MS), scope.signal),
+    ]).finally(scope.close);
+    signal?.throwIfAborted();
+    if (!isDone) throw noAnswer();
   }
 
   /** @internal The same for a proof that no stranger can have made with retired keys. */

@@ -28,9 +28,9 @@ export interface Identity {
   /** By this a copy knows the key's transactions in the log. */
   salt(key: string): bigint;
   /** A name that changes whenever the directory is copied, or is seen to have gone back. */
-  origin(sender: string): Promise<string>;
+  origin(): Promise<string>;
   /** Counts a sending, so that every earlier state of the directory is behind this machine's note. */
-  count(sender: string): Promise<void>;
+  count(): Promise<void>;
 }
 
 export class WalletError extends Error {

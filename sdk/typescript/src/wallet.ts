@@ -18,7 +18,7 @@ import { checkSigned, readTransaction, type Transaction } from "./proof/transact
 import { isFinal, Refusal } from "./refusal.js";
 import { SavedProofs, UNDECIDED } from "./saved-proofs.js";
 import { defaultLifetimeMs, type Sender } from "./sender.js";
-import { Scope, sleep } from "./time.js";
+import { MAX_TIMER_MS, Scope, sleep } from "./time.js";
 import {
   damaged,
   type Directory,
@@ -40,7 +40,6 @@ const PAUSE_MS = 1_000;
 const [LEAST_PATIENCE_MS, MOST_PATIENCE_MS] = [3_000, 15_000];
 const ATTEMPT = /^((?:[0-9a-f]{2})+)\.(\d+)\.lktx$/;
 const BAD_LIFETIME = "lifetimeMs must be from 1 to the network's maxLifetimeMs";
-const MAX_TIMER_MS = 2 ** 31 - 1;
 
 export type Payment =
   | ({ readonly status: "paid" } & Paid)
@@ -181,7 +180,7 @@ export class Wallet {
           if (!(verdict instanceof ProofError)) return withJson({ status: "paid", ...verdict });
           if (UNDECIDED.includes(verdict.code)) undecided.push(proof);
         }
-        if (order) await (await this.#directory?.readIdentity())?.count(this.#sender.publicKey);
+        if (order) await (await this.#directory?.readIdentity())?.count();
         const found =
           (await this.#verifyOnline(undecided, transaction, call)) ??
           (await this.#decide(transaction, order, call));
@@ -221,7 +220,7 @@ export class Wallet {
       const identity = this.#directory && (await this.#catchUp(this.#directory, call));
       if (identity instanceof Refusal) return identity;
       const salt = identity?.salt(key);
-      if (salt !== undefined) proposed = await store.read(foundName(salt));
+      if (salt !== undefined) proposed = await this.#found(salt);
       proposed ??= order ? await this.#sign(order, salt, call) : CANCELLED;
     }
     const saved = this.#decode(name, await store.create(name, proposed));
@@ -239,7 +238,7 @@ export class Wallet {
   async #catchUp(files: Directory, { signal }: Call): Promise<Identity | Refusal> {
     const sender = this.#sender.publicKey;
     const identity = (await files.readIdentity()) ?? (await files.giveIdentity(false));
-    const origin = await identity.origin(sender);
+    const origin = await identity.origin();
     const copy = `copy.${origin}.${sender}`;
     if (origin === identity.firstOrigin || (await files.read(`${copy}.whole`))) return identity;
     const gap =
@@ -259,9 +258,35 @@ export class Wallet {
           `Call again. Only if it surely lacks none, create the file \`${copy}.whole\` in it.`,
       );
     }
-    for (const { salt, bytes } of sent) await files.create(foundName(salt), bytes);
+    await this.#saveFound(sent);
     await files.create(`${copy}.whole`, new Uint8Array());
     return identity;
+  }
+
+  async #saveFound(sent: readonly Transaction[]): Promise<void> {
+    const groups = new Map<string, string>();
+    for (const { salt, bytes } of sent) {
+      const stem = foundStem(salt);
+      groups.set(stem, `${groups.get(stem) ?? ""}${saltText(salt)} ${toHex(bytes)}\n`);
+    }
+    for (const [stem, text] of groups) {
+      const lines = utf8ToBytes(text);
+      let number = 0;
+      while (!equalBytes(await this.#store.create(`${stem}.${number}`, lines), lines)) number++;
+    }
+  }
+
+  /** The first transaction with this salt that any search has found. */
+  async #found(salt: bigint): Promise<Uint8Array | undefined> {
+    for (let number = 0; ; number++) {
+      const name = `${foundStem(salt)}.${number}`;
+      const saved = await this.#store.read(name);
+      if (!saved) return undefined;
+      const found = new RegExp(`${saltText(salt)} (.*)`).exec(new TextDecoder().decode(saved))?.[1];
+      if (found === undefined) continue;
+      if (found.length % 2 || /[^0-9a-f]/.test(found)) throw damaged(name);
+      return fromHex(found);
+    }
   }
 
   /** The time in which the directory may lack payments. */
@@ -271,7 +296,9 @@ export class Wallet {
       const saved =
         name.endsWith(".proof") && (await this.#store.read(name.replace(/proof$/, "lktx")));
       try {
-        if (saved) newestMs = Math.max(newestMs, Number(this.#decode(name, saved)?.expiryMs ?? 0));
+        const paid = saved ? this.#decode(name, saved) : undefined;
+        if (paid?.sender !== this.#sender.publicKey) continue;
+        newestMs = Math.max(newestMs, Number(paid.expiryMs));
       } catch (error) {
         if (!(error instanceof WalletError)) throw error;
       }
@@ -279,7 +306,8 @@ export class Wallet {
     await this.#proofs.exchangeClosings();
     const [limitMs, nowMs] = [this.#client.committee.parameters.maxLifetimeMs, Date.now()];
     const fromMs = Math.max(Math.min(newestMs, nowMs) - limitMs, 0);
-    return utf8ToBytes(`${fromMs} ${nowMs + Math.min(this.#lifetimeMs, limitMs)}\n`);
+    // A lost attempt may have had any lifetime that the network allows.
+    return utf8ToBytes(`${fromMs} ${nowMs + limitMs}\n`);
   }
 
   /** Only in a wallet does a missing attempt show that none was made. One of 0.2.0 has no mark yet. */
@@ -444,8 +472,13 @@ export class Wallet {
   }
 }
 
-function foundName(salt: bigint): string {
-  return `found.${salt.toString(16).padStart(16, "0")}`;
+function saltText(salt: bigint): string {
+  return salt.toString(16).padStart(16, "0");
+}
+
+/** Finds are grouped, so that a search writes few files, and a payment reads few of the finds. */
+function foundStem(salt: bigint): string {
+  return `found.${saltText(salt)[0]}`;
 }
 
 function unlessRefusal(error: unknown): void {

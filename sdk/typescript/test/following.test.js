@@ -201,3 +201,15 @@ for (const isLedgerUp of [true, false]) {
     assert.deepEqual((await sell(async () => ["a proof"])).position, held.position);
   });
 }
+
+test("a till that times its checks out sells while the ledger is silent", async (t) => {
+  const { pinned, closings, proof } = await network(t, { ledger: 2, members: 2 });
+  const { urls } = await serve(t, () => {});
+  const till = new Ledger(new Committees(pinned, Buffer.concat(closings)), urls[0]);
+  const sell = (options) =>
+    till.verifyPayment(proof.bytes, { sender: null, payload: proof.transaction.payload }, options);
+  await assert.rejects(sell({ timeoutMs: 1 }), { name: "Refusal" });
+  await assert.rejects(sell({ signal: AbortSignal.abort() }), { name: "AbortError" });
+  assert.deepEqual((await sell()).position, proof.position);
+  assert.deepEqual((await sell({ timeoutMs: 1 })).position, proof.position);
+});

@@ -440,12 +440,35 @@ async function paidId(call) {
   }
 }
 
+/**
+ * Has a copy choose the time to search, which must outlast any lost attempt. Returns the file that
+ * says so, and where that time starts.
+ */
+async function beginSearch(sender, dir) {
+  const beganMs = Date.now();
+  const copy = new Wallet(client, sender, dir, { ledger, lifetimeMs: 1_000 });
+  expect("unknown", await copy.cancel("unused", { timeoutMs: 100 }));
+  const name = fs.readdirSync(dir).find((it) => it.startsWith("copy."));
+  const [fromMs, untilMs] = fs.readFileSync(join(dir, name), "utf8").split(" ").map(Number);
+  assert.ok(untilMs >= beganMs + committee.parameters.maxLifetimeMs);
+  return [join(dir, name), fromMs];
+}
+
+test("one sender's payments hide nothing from another", async () => {
+  const [dir, madeMs] = [await newDirectory(), Date.now()];
+  await paidId(() => new Wallet(client, sender, dir, { ledger }).pay("k", "1"));
+  fs.writeFileSync(join(dir, "tally"), "");
+  const [, fromMs] = await beginSearch(new Sender(), dir);
+  assert.ok(fromMs <= madeMs - committee.parameters.maxLifetimeMs);
+});
+
 describe("an old copy finds in the log what it lacks", { concurrency: 3 }, () => {
   const backup = "rm -r w && cp -a old w";
   for (const [name, wasUsed, restore] of [
     ["a backup", true, backup],
     ["a backup from before the first payment", false, backup],
     ["a snapshot, with the very same files", true, "cat old/tally > w/tally; rm w/6b.* w/63.*"],
+    ["a backup of hard links", true, "ln -f w/tally old/tally && rm -r w && mv old w"],
   ]) {
     test(name, async () => {
       const cwd = fs.mkdtempSync(join(network.scratch, "copies-"));
@@ -455,11 +478,19 @@ describe("an old copy finds in the log what it lacks", { concurrency: 3 }, () =>
       execSync("cp -a w old", { cwd });
       const paid = await paidId(() => wallet.pay("k", "2"));
       const other = await paidId(() => wallet.pay("c", "2"));
+      await Promise.all(
+        Array.from({ length: 20 }, () => client.submit(sender.sign(committee, ""))),
+      );
       execSync(restore, { cwd });
+      const [gap, fromMs] = await beginSearch(sender, join(cwd, "w"));
+      // Nothing is in flight here, so the test need not wait for five minutes.
+      fs.writeFileSync(gap, `${fromMs} ${Date.now() + 1_000}\n`);
       const copy = new Wallet(client, sender, join(cwd, "w"), { ledger, lifetimeMs: 1_000 });
       assert.equal(await paidId(() => copy.pay("k", "2")), paid);
       assert.equal(await paidId(() => copy.cancel("c")), other);
       assert.notEqual(await paidId(() => wallet.pay("new", "2")), paid);
+      const finds = fs.readdirSync(join(cwd, "w")).filter((it) => it.startsWith("found."));
+      assert.ok(finds.length <= 16, "each find costs two syncs");
     });
   }
 });

@@ -1,6 +1,6 @@
 //! The Rust SDK's wallet. The log says how often each payment was made.
 
-use std::{env, fs, pin::pin, process::Command, time::Duration};
+use std::{env, fs, path::PathBuf, pin::pin, process::Command, time::Duration};
 
 use futures::future::join_all;
 use larkspur_client::{
@@ -274,8 +274,10 @@ async fn an_old_copy_finds_in_the_log_what_it_lacks() {
     // A snapshot of a volume brings back the very same files.
     let snapshot = "cat old/tally > wallet/tally && rm wallet/6b.* wallet/63.*";
     let backup = "rm -r wallet && cp -a old wallet";
+    // As after `cp -al`: the backup's tally is a hard link, and so has grown too.
+    let links = "ln -f wallet/tally old/tally && rm -r wallet && mv old wallet";
     let stage = &chosen_network().await;
-    let stories = [(true, snapshot), (true, backup), (false, backup)];
+    let stories = [(true, snapshot), (true, backup), (false, backup), (true, links)];
     join_all(stories.map(|(was_used, restore)| async move {
         let dir = TempDir::new().unwrap();
         shell(&dir, "mkdir wallet && touch wallet/larkspur-wallet");
@@ -290,15 +292,68 @@ async fn an_old_copy_finds_in_the_log_what_it_lacks() {
         shell(&dir, "cp -a wallet old");
         let paid = id(outcome(async || open().pay("k", b"2").await).await);
         let other = id(outcome(async || open().pay("c", b"3").await).await);
+        let bulk = |_| stage.client.submit(stage.client.sign(b"", &key()));
+        join_all((0..20).map(bulk)).await;
         shell(&dir, restore);
 
         let mut copy = open();
         copy.lifetime = Duration::from_secs(2);
+        let (gap, from_ms) = begin_search(stage, &copy, &dir).await;
+        // Nothing is in flight here, so the test need not wait for five minutes.
+        fs::write(gap, format!("{from_ms} {}\n", unix_ms() + 2_000)).unwrap();
         assert_eq!(id(outcome(async || copy.pay("k", b"2").await).await), paid, "paid twice");
         assert_eq!(id(outcome(async || copy.cancel("c").await).await), other);
         assert_ne!(id(outcome(async || open().pay("new", b"2").await).await), paid);
+        // Each file costs two syncs.
+        shell(&dir, "test $(ls wallet/found.* | wc -l) -le 16");
     }))
     .await;
+}
+
+fn unix_ms() -> u64 {
+    std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64
+}
+
+fn greatest_lifetime_ms(stage: &Stage) -> u64 {
+    stage.client.committee().parameters().max_lifetime_ms.into()
+}
+
+/// Has a copy choose the time to search, which must outlast any lost attempt. Returns the file that
+/// says so, and where that time starts.
+async fn begin_search(stage: &Stage, copy: &Wallet, dir: &TempDir) -> (PathBuf, u64) {
+    let began_ms = unix_ms();
+    let chosen = async {
+        loop {
+            let mut files = fs::read_dir(dir.path().join("wallet")).unwrap().map(Result::unwrap);
+            if let Some(gap) =
+                files.find(|it| it.file_name().to_string_lossy().starts_with("copy."))
+            {
+                return gap.path();
+            }
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    let gap = tokio::select! {
+        gap = chosen => gap,
+        early = outcome(async || copy.cancel("unused").await) => panic!("no search: {early:?}"),
+    };
+    let text = fs::read_to_string(&gap).unwrap();
+    let (from_ms, until_ms) = text.trim().split_once(' ').unwrap();
+    assert!(until_ms.parse::<u64>().unwrap() >= began_ms + greatest_lifetime_ms(stage));
+    (gap, from_ms.parse().unwrap())
+}
+
+#[tokio::test]
+async fn one_senders_payments_hide_nothing_from_another() {
+    let (stage, dir) = (chosen_network().await, TempDir::new().unwrap());
+    let path = dir.path().join("wallet");
+    Wallet::create(&path).unwrap();
+    let made_ms = unix_ms();
+    let open = |key| Wallet::open(stage.client.clone(), key, &path).unwrap();
+    assert!(matches!(outcome(async || open(key()).pay("k", b"1").await).await, Payment::Paid(_)));
+    fs::write(path.join("tally"), b"").unwrap();
+    let (_, from_ms) = begin_search(&stage, &open(SecretKey::from_seed(&[8; 32])), &dir).await;
+    assert!(from_ms <= made_ms - greatest_lifetime_ms(&stage));
 }
 
 /// Calls until the outcome is known.

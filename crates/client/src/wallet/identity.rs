@@ -2,13 +2,12 @@
 
 use std::{
     env,
-    fs::{self, File, Metadata},
+    fs::{self, File},
     io::{self, ErrorKind, Seek, SeekFrom, Write},
     path::{Path, PathBuf},
     time::{Duration, SystemTime},
 };
 
-use larkspur_proof::PublicKey;
 use sha2::{Digest, Sha256};
 use tempfile::NamedTempFile;
 
@@ -51,7 +50,7 @@ impl Identity {
             id = hex::decode(noted).ok().filter(|it| it.len() == 16).map_or(id, hex::encode);
         }
         create(dir, TALLY, b"")?;
-        let origin = origin_of(&fs::metadata(dir.join(TALLY))?);
+        let origin = origin_of(dir)?;
         let ours = format!("{id} {} {origin}\n", made.as_millis());
         Self::parse(dir, &create(dir, IDENTITY, ours.as_bytes())?)
     }
@@ -63,28 +62,28 @@ impl Identity {
     }
 
     /// A name that changes whenever the directory is copied, or is seen to have gone back.
-    pub fn origin(&self, dir: &Path, sender: PublicKey) -> io::Result<String> {
+    pub fn origin(&self, dir: &Path) -> io::Result<String> {
         // Read first, as it is written last.
-        let noted = self.note(sender).and_then(fs::metadata).map_or(0, |it| it.len());
+        let noted = self.note().and_then(fs::metadata).map_or(0, |it| it.len());
         let path = dir.join(TALLY);
         if unless(&[ErrorKind::NotFound], fs::metadata(&path))?.is_none_or(|it| it.len() < noted) {
             let new = NamedTempFile::with_suffix_in(".tmp", dir)?;
             new.as_file().set_len(noted)?;
             new.persist(&path)?;
         }
-        Ok(origin_of(&fs::metadata(path)?))
+        origin_of(dir)
     }
 
     /// Counts a sending, so that every earlier state of the directory is behind this machine's note.
-    pub fn count(&self, dir: &Path, sender: PublicKey) -> io::Result<()> {
+    pub fn count(&self, dir: &Path) -> io::Result<()> {
         // Otherwise counting could hide that it has gone back.
-        self.origin(dir, sender)?;
+        self.origin(dir)?;
         let mut tally = File::options().append(true).open(dir.join(TALLY))?;
         tally.write_all(&[0])?;
         let last = tally.stream_position()?.saturating_sub(1);
         tally.sync_data()?;
         // A machine that cannot keep the note can still pay.
-        _ = self.note(sender).and_then(|path| {
+        _ = self.note().and_then(|path| {
             let mut note = File::options().write(true).create(true).truncate(false).open(path)?;
             note.seek(SeekFrom::Start(last))?;
             note.write_all(&[0])
@@ -92,8 +91,8 @@ impl Identity {
         Ok(())
     }
 
-    fn note(&self, sender: PublicKey) -> io::Result<PathBuf> {
-        Ok(notes()?.join(format!("{}.{sender}", self.id)))
+    fn note(&self) -> io::Result<PathBuf> {
+        Ok(notes()?.join(&self.id))
     }
 }
 
@@ -109,13 +108,14 @@ fn notes() -> io::Result<PathBuf> {
     fs::create_dir_all(&path).map(|()| path)
 }
 
-/// No tool that copies files can keep both of these.
-fn origin_of(tally: &Metadata) -> String {
+/// A copied file has another inode or time of birth. A hard link has neither, but is in another directory.
+fn origin_of(dir: &Path) -> io::Result<String> {
     #[cfg(unix)]
-    let inode = std::os::unix::fs::MetadataExt::ino(tally);
+    let inode = std::os::unix::fs::MetadataExt::ino;
     #[cfg(not(unix))]
-    let inode = 0;
-    format!("{inode}-{}", unix(tally.created()).as_millis())
+    let inode = |_: &fs::Metadata| 0;
+    let (tally, dir) = (fs::metadata(dir.join(TALLY))?, fs::metadata(dir)?);
+    Ok(format!("{}-{}-{}", inode(&dir), inode(&tally), unix(tally.created()).as_millis()))
 }
 
 fn unix(time: io::Result<SystemTime>) -> Duration {

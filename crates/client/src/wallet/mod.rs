@@ -28,7 +28,6 @@ use tokio::{
 use self::{
     directory::{Directory, MARK, no_wallet},
     identity::Identity,
-    restored::found_name,
 };
 use crate::{
     Client, Error, ExpectedPayment, Fate, Inclusion, Outcome, Paid, Placement, network::now_ms,
@@ -240,7 +239,7 @@ impl Wallet {
                     Ok(identity) => identity.salt(key),
                     Err(why) => return Ok(Break(Payment::Unknown { last_refusal: Some(why) })),
                 };
-                match (self.files.read(&found_name(salt)).await?, order) {
+                match (self.found(salt).await?, order) {
                     (Some(found), _) => found,
                     (None, Some(order)) => self.sign(order, salt, deadline).await?.to_bytes(),
                     (None, None) => CANCELLED.to_vec(),

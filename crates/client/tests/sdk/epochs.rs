@@ -430,3 +430,21 @@ async fn retired_keys_do_not_fool_an_online_till_that_has_an_old_file() {
     }
     sell(&till(&url), &held, &paid).await.unwrap();
 }
+
+#[tokio::test]
+async fn a_till_that_times_its_checks_out_sells_while_the_ledger_is_silent() {
+    let network = Network::new(Behaviour::Honest).await;
+    let paid = network.transaction(0);
+    let held = network.chain.certify(std::slice::from_ref(&paid)).remove(0);
+    let (_silent, url) = listen().await;
+    let till = network.client(Options { ledger_url: Some(url), ..Options::default() });
+    let limit = std::time::Duration::from_secs(1);
+    let selling = async {
+        loop {
+            if let Ok(sale) = tokio::time::timeout(limit, sell(&till, &held, &paid)).await {
+                return sale;
+            }
+        }
+    };
+    eventually(selling).await.unwrap();
+}

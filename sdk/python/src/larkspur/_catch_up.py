@@ -40,13 +40,15 @@ class CatchUp:
         self.has_asked_ledger = asyncio.Event()
         self._searching = asyncio.Lock()
         self._search_due = 0.0
-        self._refreshing = asyncio.Lock()
+        self._refreshing: asyncio.Task[None] | None = None
         self._refresh_due = 0.0
         self._watcher = asyncio.create_task(self._watch_ledger())
 
     async def close(self) -> None:
-        self._watcher.cancel()
-        await asyncio.wait([self._watcher])
+        tasks = [task for task in (self._watcher, self._refreshing) if task]
+        for task in tasks:
+            task.cancel()
+        await asyncio.wait(tasks)
 
     def check_running(self) -> None:
         """Raises once two closing proofs for one epoch have stopped the verifier."""
@@ -83,14 +85,19 @@ class CatchUp:
 
     async def refresh_if_due(self, members: list[Server]) -> None:
         """Asks the ledger, or else the members, unless that has just been done."""
-        async with self._refreshing:
-            if time.monotonic() < self._refresh_due:
-                return
-            if any(await asyncio.gather(*(self._answers(it.call_once) for it in self._ledgers()))):
-                self._refresh_due = time.monotonic() + _ASK_LEDGER_EVERY_S
-                return
-            await asyncio.gather(*(self._answers(it.call) for it in members))
-            self._refresh_due = time.monotonic() + _UNANSWERED_FOR_S
+        if time.monotonic() < self._refresh_due:
+            return
+        if not self._refreshing or self._refreshing.done():
+            self._refreshing = asyncio.create_task(self._refresh(members))
+        # It outlasts a caller that gives up, or else each later one would begin again.
+        await asyncio.shield(self._refreshing)
+
+    async def _refresh(self, members: list[Server]) -> None:
+        if any(await asyncio.gather(*(self._answers(it.call_once) for it in self._ledgers()))):
+            self._refresh_due = time.monotonic() + _ASK_LEDGER_EVERY_S
+            return
+        await asyncio.gather(*(self._answers(it.call) for it in members))
+        self._refresh_due = time.monotonic() + _UNANSWERED_FOR_S
 
     async def _answers(self, call: Callable[..., Awaitable[ClosingsResponse]]) -> bool:
         """Asks from the pinned epoch on, since only that shows a rival of a proof that is held."""

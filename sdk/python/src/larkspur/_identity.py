@@ -52,41 +52,41 @@ class Identity:
                 noted = Directory(_notes()).create(name.hexdigest(), id.encode())
                 id = noted.decode() if re.fullmatch(b"[0-9a-f]{32}", noted) else id
         files.create(_TALLY, b"")
-        ours = f"{id} {made_ms} {_origin_of(files.path / _TALLY)}\n"
+        ours = f"{id} {made_ms} {_origin_of(files.path)}\n"
         return cls._parse(files.path, files.create(_IDENTITY, ours.encode()))
 
     def salt(self, key: str) -> int:
         """By this a copy knows the key's transactions in the log."""
         return int.from_bytes(sha256((self.id + key).encode()).digest()[:8])
 
-    def origin(self, sender: bytes) -> str:
+    def origin(self) -> str:
         """A name that changes whenever the directory is copied, or is seen to have gone back."""
         tally, noted = self.directory / _TALLY, 0
         # Read first, as it is written last.
         with suppress(OSError):
-            noted = self._note(sender).stat().st_size
+            noted = self._note().stat().st_size
         if not tally.exists() or tally.stat().st_size < noted:
             with tempfile.NamedTemporaryFile(dir=tally.parent, suffix=".tmp", delete=False) as new:
                 new.truncate(noted)
             os.replace(new.name, tally)
-        return _origin_of(tally)
+        return _origin_of(self.directory)
 
-    def count(self, sender: bytes) -> None:
+    def count(self) -> None:
         """Counts a sending, so that every earlier state of the directory is behind the note."""
         # Otherwise counting could hide that it has gone back.
-        self.origin(sender)
+        self.origin()
         flags = os.O_WRONLY | os.O_APPEND | os.O_SYNC
         with open(os.open(self.directory / _TALLY, flags), "ab", buffering=0) as tally:
             tally.write(b"\0")
             last = tally.tell() - 1
         flags = os.O_WRONLY | os.O_CREAT
         # A machine that cannot keep the note can still pay.
-        with suppress(OSError), open(os.open(self._note(sender), flags, 0o600), "wb") as note:
+        with suppress(OSError), open(os.open(self._note(), flags, 0o600), "wb") as note:
             note.seek(last)
             note.write(b"\0")
 
-    def _note(self, sender: bytes) -> Path:
-        return _notes() / f"{self.id}.{sender.hex()}"
+    def _note(self) -> Path:
+        return _notes() / self.id
 
 
 def _notes() -> Path:
@@ -99,9 +99,10 @@ def _notes() -> Path:
     return path
 
 
-def _origin_of(tally: Path) -> str:
-    """No tool that copies files can keep both of these."""
-    return f"{tally.stat().st_ino}-{_birth_ms(tally)}"
+def _origin_of(directory: Path) -> str:
+    """A copied file has another inode or time of birth, and a hard link is in another directory."""
+    tally = directory / _TALLY
+    return f"{directory.stat().st_ino}-{tally.stat().st_ino}-{_birth_ms(tally)}"
 
 
 def _birth_ms(path: Path) -> int:

@@ -7,7 +7,6 @@ import time
 from contextlib import suppress
 from dataclasses import dataclass
 from itertools import count
-from typing import cast
 
 from ._client import Client
 from ._committee import Committee
@@ -38,7 +37,8 @@ class Cancelled:
 Payment = Paid | Cancelled | Unknown
 """After `Unknown`, call `pay` or `cancel` again with the same key.
 
-Its `transaction` is None while a copy of a wallet searches the log, as nothing has been signed.
+While a copy of a wallet searches the log, the key has no attempt. `Unknown.transaction` is then an
+empty placeholder that expired at time 0, so it can never be sequenced.
 """
 
 
@@ -143,7 +143,7 @@ class Wallet:
                 if verdict.code in UNDECIDED:
                     undecided.append(proof)
             if call.payload is not None and (identity := Identity.read(self._files)):
-                await asyncio.to_thread(identity.count, self._sender.public)
+                await asyncio.to_thread(identity.count)
             found: Paid | Dead | None = None
             with suppress(TimeoutError):
                 async with asyncio.timeout_at(deadline):
@@ -172,8 +172,10 @@ class Wallet:
             try:
                 salt = (await self._catch_up(deadline)).salt(key)
             except Refusal as refusal:
-                return Unknown(cast(Transaction, None), refusal)
-            proposed = self._files.read(_found_name(salt))
+                committee = self._client.committee
+                placeholder = self._sender.sign(committee, b"", committee_only=True, expiry_ms=0)
+                return Unknown(placeholder, refusal)
+            proposed = self._found(salt)
         if proposed is None:
             proposed = (
                 _CANCELLED
@@ -192,7 +194,7 @@ class Wallet:
         identity = Identity.read(files) or await asyncio.to_thread(
             Identity.give, files, is_new=False
         )
-        origin = identity.origin(sender)
+        origin = identity.origin()
         copy = f"copy.{origin}.{sender.hex()}"
         if origin == identity.first_origin or files.read(f"{copy}.whole") is not None:
             return identity
@@ -209,12 +211,30 @@ class Wallet:
                 f"this wallet is a copy, and its search of the log for payments that it lacks {why}"
                 f". Call again. Only if it surely lacks none, create the file `{copy}.whole` in it",
             ) from None
-        for transaction in sent:
-            await asyncio.to_thread(
-                files.create, _found_name(transaction.salt), transaction.encoded
-            )
+        await asyncio.to_thread(self._save_found, sent)
         await asyncio.to_thread(files.create, f"{copy}.whole", b"")
         return identity
+
+    def _save_found(self, sent: list[Transaction]) -> None:
+        groups: dict[str, list[str]] = {}
+        for it in sent:
+            line = f"{it.salt:016x} {it.encoded.hex()}\n"
+            groups.setdefault(_found_stem(it.salt), []).append(line)
+        for stem, group in groups.items():
+            lines, number = "".join(group).encode(), 0
+            while self._files.create(f"{stem}.{number}", lines) != lines:
+                number += 1
+
+    def _found(self, salt: int) -> bytes | None:
+        """The first transaction with this salt that any search has found."""
+        number = 0
+        while (saved := self._files.read(name := f"{_found_stem(salt)}.{number}")) is not None:
+            if match := re.search(b"%016x (.*)" % salt, saved):
+                with suppress(ValueError):
+                    return bytes.fromhex(match[1].decode())
+                raise DamagedWallet(f"{self._files.path / name} is damaged")
+            number += 1
+        return None
 
     def _gap(self, name: str, made_ms: int) -> tuple[int, int]:
         """The time in which the directory may lack payments. The first caller decides."""
@@ -229,12 +249,14 @@ class Wallet:
             if name.endswith(".proof"):
                 saved = self._files.read(name.removesuffix("proof") + "lktx")
                 with suppress(DamagedWallet):
-                    if saved and (paid := self._decode(name, saved)):
+                    paid = self._decode(name, saved) if saved else None
+                    if paid and paid.sender == self._sender.public:
                         newest_ms = max(newest_ms, paid.expiry_ms)
         self._proofs.exchange_closings()
         limit_ms, now_ms = self._client.committee.parameters.max_lifetime_ms, _now_ms()
         from_ms = max(min(newest_ms, now_ms) - limit_ms, 0)
-        return b"%d %d\n" % (from_ms, now_ms + min(self._lifetime_ms, limit_ms))
+        # A lost attempt may have had any lifetime that the network allows.
+        return b"%d %d\n" % (from_ms, now_ms + limit_ms)
 
     def _require_wallet(self) -> None:
         """Only in a wallet does a missing attempt show that none was made. 0.2.0 made no mark."""
@@ -383,8 +405,9 @@ class Wallet:
         return None
 
 
-def _found_name(salt: int) -> str:
-    return f"found.{salt:016x}"
+def _found_stem(salt: int) -> str:
+    """Finds are grouped, so that a search writes few files, and a payment reads few finds."""
+    return f"found.{salt >> 60:x}"
 
 
 def _now_ms() -> int:

@@ -27,7 +27,7 @@ export function openDirectory(path: string, isNew = false): Directory {
         if (/^[0-9a-f]{32}$/.test(`${noted}`)) id = `${noted}`;
       }
       await files.create(TALLY, new Uint8Array());
-      const ours = `${id} ${mtimeMs} ${await originOf(join(dir, TALLY))}\n`;
+      const ours = `${id} ${mtimeMs} ${await originOf(dir)}\n`;
       return parse(dir, await files.create(IDENTITY, Buffer.from(ours)));
     },
   };
@@ -36,15 +36,15 @@ export function openDirectory(path: string, isNew = false): Directory {
 function parse(dir: string, saved: Uint8Array): Identity {
   const text = new TextDecoder().decode(saved);
   const [, id, madeMs, firstOrigin] = /^([0-9a-f]+) (\d+) ([\d-]+)\s*$/.exec(text) ?? [];
-  if (!firstOrigin) throw damaged(IDENTITY);
+  if (!id || !firstOrigin) throw damaged(IDENTITY);
   const tally = join(dir, TALLY);
   return {
     madeMs: Number(madeMs),
     firstOrigin,
     salt: (key) => hashOf(id + key).readBigUInt64BE(),
-    async origin(sender) {
+    async origin() {
       // Read first, as it is written last.
-      const noted = (await inNotes((notes) => fs.stat(join(notes, `${id}.${sender}`))))?.size ?? 0;
+      const noted = (await inNotes((notes) => fs.stat(join(notes, id))))?.size ?? 0;
       const counted = await unless("ENOENT", fs.stat(tally));
       if (!counted || counted.size < noted) {
         const temporary = join(dir, `${randomUUID()}.tmp`);
@@ -52,16 +52,16 @@ function parse(dir: string, saved: Uint8Array): Identity {
         await fs.truncate(temporary, noted);
         await fs.rename(temporary, tally);
       }
-      return originOf(tally);
+      return originOf(dir);
     },
-    async count(sender) {
+    async count() {
       // Otherwise counting could hide that it has gone back.
-      await this.origin(sender);
+      await this.origin();
       await fs.appendFile(tally, "\0", { flag: "as" });
       const { size } = await fs.stat(tally);
       await inNotes(async (notes) => {
         const flags = constants.O_WRONLY | constants.O_CREAT;
-        const note = await fs.open(join(notes, `${id}.${sender}`), flags);
+        const note = await fs.open(join(notes, id), flags);
         await note.write("\0", size - 1).finally(() => note.close());
       });
     },
@@ -80,10 +80,11 @@ async function inNotes<T>(work: (notes: string) => Promise<T>): Promise<T | unde
   }
 }
 
-/** No tool that copies files can keep both the inode and the time of birth. */
-async function originOf(tally: string): Promise<string> {
-  const { ino, birthtimeMs } = await fs.stat(tally, { bigint: true });
+/** A copied file has another inode or time of birth, and a hard link is in another directory. */
+async function originOf(dir: string): Promise<string> {
+  const directory = await fs.stat(dir, { bigint: true });
+  const { ino, birthtimeMs } = await fs.stat(join(dir, TALLY), { bigint: true });
   // Where it cannot ask for a time of birth, Node gives that of the last change. /proc has none.
   const isInvented = (await fs.stat("/proc").catch(() => undefined))?.birthtimeMs;
-  return `${ino}-${isInvented ? 0 : birthtimeMs}`;
+  return `${directory.ino}-${ino}-${isInvented ? 0 : birthtimeMs}`;
 }
