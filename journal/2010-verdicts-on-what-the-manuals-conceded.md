@@ -3,7 +3,7 @@
 **Found by** a review of the release's documents. It listed 30 places where they promised less than the requirements or 0.1.0, and 20 where they disagreed.
 We judged each by reading today's manuals, the changelog and the fixes' entries, and the code where those left doubt. We ran nothing.
 
-*Newly listed* marks a bug that had no line in the known issues. It is now [at their end](../docs/known-issues.md#suspected-or-not-yet-shown-by-a-test), and still has no test.
+*Newly listed* marks a bug that had no line in the known issues. Most now have an entry and a test. The two on Ethereum and the leaver's code are [at their end](../docs/known-issues.md#suspected-or-not-yet-shown-by-a-test), and still have none.
 
 ## Concessions
 

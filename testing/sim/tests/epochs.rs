@@ -256,3 +256,20 @@ fn log_time_does_not_follow_a_short_jump_of_the_clocks_at_a_change() {
     assert!(!follows(7_000));
     assert!(!follows(4_000), "log time has followed the jump");
 }
+
+/// A restart loses the nonce in the plan (N8), and then only the ledger can inform three joiners of four (R19).
+/// They restart as their epoch begins, as the simulator takes any joiner in standby with a log for informed.
+#[test]
+#[should_panic(expected = "the joiners wait for the ledger")]
+fn known_issue_joiners_that_restart_while_the_ledger_is_down_wait_for_it() {
+    let confirms_without_the_ledger = |change: Change| {
+        let everyone = Vec::from_iter(0..7);
+        let scenario = changing(0, [change]).with(300, 6_000, &everyone, Fault::LedgerCutOff);
+        let mut answers = play(&scenario).answers.into_iter();
+        answers.any(|it| it.sent_ms > 3_000 && it.confirmed_ms.is_some_and(|ms| ms < 6_300))
+    };
+    let change = Change::to(3..7, 500);
+    assert!(confirms_without_the_ledger(change.clone()));
+    let restarting = change.with(Step::Started, 10, &[4, 5, 6], Fault::Crash(LastWrite::Lost));
+    assert!(confirms_without_the_ledger(restarting), "the joiners wait for the ledger");
+}

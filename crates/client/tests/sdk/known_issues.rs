@@ -1,5 +1,7 @@
 //! Wrong answers of the SDK and its wallet. `docs/known-issues.md` describes each.
 
+use std::{future::pending, sync::Arc};
+
 use futures::{
     StreamExt,
     stream::{self, BoxStream},
@@ -10,13 +12,14 @@ use larkspur_api::v1::{
     follower_server::{Follower, FollowerServer},
     member_server::MemberServer,
 };
-use larkspur_client::{Excerpt, Payment, Senders, Start, Update};
-use larkspur_proof::{Height, codec::Codec};
+use larkspur_client::{Client, Excerpt, Outcome, Payment, Senders, Start, Update};
+use larkspur_proof::{ClosingProof, Committees, Height, codec::Codec};
+use tokio::net::TcpListener;
 use tonic::{Request, Response, Status, service::Routes};
 
 use crate::{
     member::Behaviour,
-    stage::{Stage, eventually, serve},
+    stage::{Chain, Stage, eventually, serve},
     wallet::{new_directory, payments, stage, wallet},
 };
 
@@ -81,4 +84,49 @@ async fn known_issue_a_follower_can_leave_an_entry_out_of_a_feed_of_chosen_sende
     let mut feed = stage.client().await.follow_senders(chosen, Start::Height(Height(1)));
     let Ok(Update::Batch(excerpt)) = eventually(feed.next()).await else { panic!("no batch came") };
     assert_ne!(excerpt.positions().count(), 0, "the feed left an entry out");
+}
+
+/// A new client with the first committee file, whose members have retired and now certify a log of
+/// their own. The ledger has the closing proof, and answers only once the future is awaited.
+async fn among_retired_members() -> (Stage, Client, impl Future<Output = ()>) {
+    let mut stage = Stage::new(&[Behaviour::Honest; 4]).await;
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let successor = stage.fixture.successor(10..14, |file| {
+        file.members.iter_mut().for_each(|it| it.url = url.clone());
+    });
+    let closing = stage.fixture.log().close(Chain::START_MS, &successor);
+    let mut known = Committees::from(stage.fixture.committee.clone());
+    known.learn(&ClosingProof::of(&closing).unwrap()).unwrap();
+    stage.chain.set_log_time(Chain::START_MS + 1_000);
+
+    stage.options.ledger_url = Some(url);
+    stage.options.refuse_after = stage.options.deadline;
+    let client = Client::new(stage.fixture.committee.clone(), stage.options.clone()).unwrap();
+    (stage, client.clone(), async move {
+        let router = larkspur_api::server::epochs::router(move || Arc::new(known.clone()));
+        tokio::spawn(larkspur_api::server::serve(listener, router, Default::default(), pending()));
+        while client.committees().newest().epoch() < 2 {
+            _ = client.refresh_committees().await;
+        }
+    })
+}
+
+#[tokio::test]
+#[should_panic(expected = "retired keys confirmed it")]
+async fn known_issue_retired_keys_fool_a_submission_until_the_ledger_has_answered() {
+    let (stage, client, ledger_answers) = among_retired_members().await;
+    let outcome = eventually(client.submit(stage.transaction(0))).await;
+    eventually(ledger_answers).await;
+    assert!(!matches!(outcome, Outcome::Confirmed(_)), "retired keys confirmed it");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the feed gave a batch of retired keys")]
+async fn known_issue_retired_keys_fool_a_feed_until_the_ledger_has_answered() {
+    let (stage, client, ledger_answers) = among_retired_members().await;
+    stage.chain.certify(&[stage.transaction(0)]);
+    let update = eventually(client.follow_headers(Start::Height(Height(1))).next()).await;
+    eventually(ledger_answers).await;
+    assert!(!matches!(update, Ok(Update::Batch(_))), "the feed gave a batch of retired keys");
 }

@@ -169,6 +169,17 @@ async fn a_second_position_in_a_later_epoch_raises_the_alarm_and_names_nobody() 
 }
 
 #[tokio::test]
+#[should_panic(expected = "the evidence names nobody")]
+async fn known_issue_one_transaction_in_two_epochs_names_nobody() {
+    let (mut stage, mut chain) = Stage::new().await;
+    stage.hand_over(chain.add(0..2), 4..8).await;
+    stage.serve(0..8, chain.add(1..2));
+    stage.start();
+    let alarm = stage.until_alarm("two_positions").await;
+    assert!(!alarm.culprits.is_empty(), "the evidence names nobody");
+}
+
+#[tokio::test]
 async fn a_runner_goes_through_every_epoch_and_resumes_in_any() {
     let (stage, chain) = three_epochs().await;
     stage.settle(&chain).await;

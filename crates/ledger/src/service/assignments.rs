@@ -465,4 +465,40 @@ mod tests {
             assert!(!table.is_active(now));
         }
     }
+
+    /// How much of a backlog is stored in 4 s, if member 0 delivers after `delay_ms` and the others after 70 ms.
+    fn batches_stored(delay_ms: u64) -> u64 {
+        let (committee, began) = (Fixture::new(4).committee, Instant::now());
+        let (mut table, mut posted, mut under_way) = (Assignments::default(), Height(0), vec![]);
+        start(&mut table, began);
+        for ms in 0..4_000 {
+            let now = began + Duration::from_millis(ms);
+            for member in committee.ids() {
+                let heights = table.assign(&committee, (member, Height(BACKLOG)), posted, now);
+                let due_ms = ms + if member.0 == 0 { delay_ms } else { 70 };
+                under_way.extend(heights.map(|heights| (due_ms, member, heights)));
+            }
+            for (_, member, heights) in under_way.extract_if(.., |it| it.0 <= ms) {
+                table.arrive(heights, Some(member), now);
+            }
+            while let Some(post) =
+                table.arrived.iter().find(|it| it.start <= posted.next()).cloned()
+            {
+                table.depart(&post);
+                posted = posted.max(post.start);
+            }
+        }
+        posted.0
+    }
+
+    #[test]
+    #[should_panic(expected = "one member of four cost over a third of the rate")]
+    fn known_issue_a_member_that_delivers_just_in_time_halves_striped_posting() {
+        let [prompt, silent, just_in_time] = [70, 60_000, 139].map(batches_stored);
+        assert!(3 * silent > 2 * prompt, "{silent} of {prompt}");
+        assert!(
+            3 * just_in_time > 2 * prompt,
+            "one member of four cost over a third of the rate: {just_in_time} of {prompt}"
+        );
+    }
 }

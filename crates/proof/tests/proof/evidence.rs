@@ -1,8 +1,8 @@
 //! Evidence names the guilty, and nothing that an honest chain holds is ever evidence.
 
 use larkspur_proof::{
-    Batch, Claim, Conflict, Digest, Entries, Error, Evidence, Header, Height, MemberSet, Position,
-    Round, Verdict,
+    Batch, Claim, Conflict, Digest, Entries, Error, Evidence, Header, Height, MemberSet,
+    Parameters, Position, Round, Verdict,
     fixtures::{Fixture, Log},
 };
 use proptest::prelude::*;
@@ -81,6 +81,22 @@ fn vouchers_answer_for_their_own_headers() {
     let [ours, theirs] = [&story.batches, &rivals].map(|chain| header(&vouched(chain, 0, 2)));
     assert_eq!(ours.certified.header(), theirs.certified.header());
     assert_eq!(conflict(&story, ours, theirs), Ok(Conflict::TwoHeaders { height: Height(3) }));
+}
+
+/// The first position's certificate is a voucher, and a lifetime of under 256 s leaves no look-back (A6).
+#[test]
+#[should_panic(expected = "the evidence names nobody")]
+fn known_issue_a_conflict_beyond_the_look_back_names_nobody() {
+    let culprits = |max_lifetime_ms| {
+        let parameters = Parameters { max_lifetime_ms, ..Parameters::default() };
+        let fixture = Fixture::with(4, Fixture::new(4).committee.network(), parameters);
+        let mut log = fixture.log();
+        let chain = [0, 1].map(|nth| log.append(NOW_MS + nth, transactions(&fixture, 0..1)));
+        let evidence = Evidence::new(entry(&vouched(&chain, 0, 1), 0), entry(&chain[1], 0));
+        evidence.verify(&fixture.committee).unwrap().culprits
+    };
+    assert_eq!(culprits(256_000).len(), 3);
+    assert!(!culprits(255_000).is_empty(), "the evidence names nobody");
 }
 
 type Spoil = fn(&mut Header);
