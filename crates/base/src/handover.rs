@@ -1,5 +1,6 @@
 //! Handing closing proofs to a node that cannot ask for them, as all the members that it knows have
-//! left (N12). Retired keys can forge a closing proof, so each must be shown to be settled.
+//! left (N12). Retired keys can forge a closing proof, so each must be shown to be settled, or on
+//! Ethereum to close an epoch whose keys the contract has not retired.
 
 use std::{sync::Arc, time::Duration};
 
@@ -23,6 +24,8 @@ use tonic::{Request, Response};
 use crate::{BaseLedger, peers::dial};
 
 const ANSWER_TIME: Duration = Duration::from_secs(5);
+/// For a proof that is checked by several calls to an Ethereum node, which may be slow.
+const CHECK_TIME: Duration = Duration::from_secs(60);
 /// The largest closing proof, and the closing headers of over 1,000 epochs.
 const MAX_REQUEST_BYTES: usize = 2 * MAX_CLOSINGS_BYTES;
 
@@ -69,24 +72,29 @@ impl Settlement {
     }
 }
 
-/// Gives the node at `url` each settled closing proof that it lacks.
+/// Gives the node at `url` each closing proof that it lacks, and may take.
 pub async fn offer(url: String, known: &Committees, settled: &Settlement) -> Result<(), Refusal> {
     let (mut node, mut offered) = (HandoverClient::new(dial(url).await?), None::<&ClosingProof>);
     loop {
         let closing_proof = offered.map(Codec::to_bytes).unwrap_or_default().into();
         let request = OfferRequest { closing_proof, settlement: settled.to_bytes().into() };
-        let answer = timeout(ANSWER_TIME, node.offer(request)).await;
+        let answer =
+            timeout(offered.map_or(ANSWER_TIME, |_| CHECK_TIME), node.offer(request)).await;
         let epoch = answer.map_err(|_| Code::Unreachable)??.into_inner().epoch;
         let last = offered.map(|it| it.header().epoch);
         offered = known.closings_from(epoch).first().filter(|it| Some(it.header().epoch) > last);
-        if offered.is_none() || epoch >= settled.open_epoch() {
+        if offered.is_none() || (epoch >= settled.open_epoch() && !has_contract(known)) {
             return Ok(());
         }
     }
 }
 
-/// Serves `Handover`. `learn` is given only a proof that `ledger` has settled, and that `known` lacks.
-/// If it is the rival of a known one, that one is false.
+fn has_contract(known: &Committees) -> bool {
+    known.pinned().file().ledger.contract().is_some()
+}
+
+/// Serves `Handover`. `learn` is given only a proof that `known` lacks. If it is the rival of a known
+/// one, `ledger` has settled it.
 pub fn router<S: Clone + Send + Sync + 'static, F: Future + Send + 'static>(
     ledger: Arc<dyn BaseLedger>,
     known: impl Fn() -> Committees + Send + Sync + 'static,
@@ -105,9 +113,18 @@ struct Service {
 }
 
 impl Service {
+    /// Only a watcher can settle a closing proof on Ethereum, and it may have to get that from this node.
+    async fn require_nothing_later_settled(&self, round: &FinalRound) -> Result<(), Refusal> {
+        let is_current = self.ledger.is_current().await?;
+        let newest = self.ledger.newest_round().await?.filter(|_| is_current);
+        let is_last =
+            newest.is_some_and(|it| it.header.settled_digest == round.header.settled_digest);
+        Ok(is_last.then_some(()).ok_or(Error::NotOnChain)?)
+    }
+
     /// A contract signs nothing, so its round is compared with what this node's own Ethereum node says.
     async fn require_on_chain(&self, round: &FinalRound) -> Result<(), Refusal> {
-        let found = timeout(ANSWER_TIME, self.ledger.rounds(round.header.round).next()).await;
+        let found = timeout(CHECK_TIME, self.ledger.rounds(round.header.round).next()).await;
         let found = found.ok().flatten().ok_or(Code::CatchingUp)?;
         Ok((found.round.header == round.header).then_some(()).ok_or(Error::NotOnChain)?)
     }
@@ -123,7 +140,9 @@ impl Handover for Service {
         let verify = move || Ok(verify(request.into_inner(), &known())?);
         let (settlement, proof) = connection.work(verify).await?;
         if let Some((settlement, proof)) = settlement.as_ref().zip(proof) {
-            if (self.known)().pinned().file().ledger.contract().is_some() {
+            if proof.header().epoch >= settlement.open_epoch() {
+                self.require_nothing_later_settled(&settlement.round).await?;
+            } else if has_contract(&(self.known)()) {
                 self.require_on_chain(&settlement.round).await?;
             }
             (self.learn)(proof).await;
@@ -146,7 +165,15 @@ fn verify(
         return Ok((settlement, None));
     }
     let proof = ClosingProof::from_bytes(closing_proof)?;
-    let settles = |it: &Settlement| it.headers.contains(proof.header()) && it.is_linked();
+    let epoch = proof.header().epoch;
+    let is_open = |it: &Settlement| {
+        has_contract(known)
+            && epoch == known.newest().epoch()
+            && (1..=epoch).contains(&it.open_epoch())
+            && it.first_conflict(known).is_none()
+    };
+    let settles =
+        |it: &Settlement| (it.headers.contains(proof.header()) || is_open(it)) && it.is_linked();
     let settlement = settlement.filter(settles).ok_or(Error::Mismatch("the settled headers"))?;
     match settlement.round.verify(known.pinned()) {
         Ok(()) | Err(Error::NeedsChain) => {}

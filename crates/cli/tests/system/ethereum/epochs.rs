@@ -103,3 +103,37 @@ async fn an_offered_closing_proof_is_taken_only_if_the_contract_has_settled_it()
     until("it takes the true one", async || offer(&closing).await.is_ok()).await;
     assert_eq!(*learnt.borrow(), ClosingProof::of(&closing));
 }
+
+#[tokio::test]
+async fn an_unsettled_closing_proof_is_taken_only_while_the_contract_has_its_epoch_open() {
+    let bare @ Bare { first, node, .. } = &Bare::deploy().await;
+    let mut log = first.log();
+    let last = log.append(1, Vec::new());
+    bare.post([last.clone()], log.history.root()).await;
+    let closing = log.close(2, &first.successor(4..8, |_| ()));
+    let (committee, dir) = (&first.committee, tempfile::tempdir().unwrap());
+    let mut known = Committees::from(committee.clone());
+    known.learn(&ClosingProof::of(&closing).unwrap()).unwrap();
+    let round = node.newest().await.unwrap().unwrap().unsigned();
+    let claim = Settlement::of(&known, round, last.header().clone()).unwrap();
+
+    let wiped =
+        larkspur_base::Node { committee, dir: dir.path(), url: "http://127.0.0.1:0", member: None };
+    let (pinned, (learn, learnt)) = (committee.clone(), watch::channel(0));
+    let router = handover::router(
+        node.connect(wiped).unwrap().ledger,
+        move || pinned.clone().into(),
+        move |_| {
+            learn.send_modify(|count| *count += 1);
+            ready(())
+        },
+    );
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(larkspur_api::server::serve(listener, router, Default::default(), pending()));
+    let offer = async || handover::offer(url.clone(), &known, &claim).await.is_ok();
+    until("it answers", async || offer().await).await;
+    assert_eq!(*learnt.borrow(), 1);
+    bare.post([closing], log.history.root()).await;
+    assert!(!offer().await && *learnt.borrow() == 1);
+}
