@@ -94,9 +94,13 @@ async fn poll<'a>(
 /// end only as far as it would keep batches, and can get them. `None` if the archive does not answer.
 pub async fn first_height(shared: &Shared) -> Option<Height> {
     let Some(archive) = &shared.config.archive else { return Some(Height(1)) };
+    let is_present = timeout(STALL, archive.is_present()).await.ok()?.ok()?;
     let head = unless_unavailable(timeout(STALL, archive.head()).await.ok()?)?;
     let in_head = head.as_ref().map(|it| Chunk::of(it.certified.header.height));
-    let Some(end) = archive.last_chunk(in_head).await.ok()? else { return Some(Height(1)) };
+    let Some(end) = archive.last_chunk(in_head).await.ok()? else {
+        // Its volume may yet be mounted (X14).
+        return is_present.then_some(Height(1));
+    };
     let round = archive.last_round(head.map_or(Round(0), |it| it.round)).await.ok()?;
     let round = unless_unavailable(archive.round(round).await)?;
     let settled = round.map_or(Height(0), |it| it.header().settled_height);

@@ -1,8 +1,11 @@
 //! A follower starts beside an archive that is damaged, or is not there.
 
-use std::{fs, sync::Arc};
+use std::{
+    fs,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
 
-use larkspur_archive::{Archive, Chunk, Object, fixtures::FaultyStore};
+use larkspur_archive::{Access, Archive, Chunk, Location, Object, fixtures::FaultyStore};
 use larkspur_follower::Role;
 use larkspur_proof::{ClosingProof, Height};
 
@@ -149,4 +152,23 @@ async fn an_archive_of_what_is_settled_is_not_behind_before_a_chunk_is_settled()
     let later = round().await + 10;
     eventually("rounds pass", async || (round().await > later).then_some(())).await;
     assert_eq!(stage.metric("archive_lag_seconds").await, 0);
+}
+
+#[tokio::test]
+async fn a_wiped_follower_finds_its_start_in_an_archive_that_is_mounted_late() {
+    let ((mut stage, mut chain, _), dir) = (keeping().await, tempfile::tempdir().unwrap());
+    let [path, volume] = ["archive", "volume"].map(|it| dir.path().join(it));
+    let store = Location::Directory(path.clone()).open(Access::Write, |_| None).unwrap();
+    stage.config.archive = Some(Archive::new(store, stage.committee.clone()));
+    stage.config.archive_directory = Some(path.clone());
+    fill(archive(&stage), grow(&mut chain, 100)).await;
+    fs::remove_file(path.join(Object::Batches(Chunk(0)).to_string())).unwrap();
+    fs::rename(&path, &volume).and_then(|()| fs::create_dir(&path)).unwrap();
+    let members = Script { chain: chain.batches, pruned: 32, ..Script::default() };
+    stage.script(0..4, members.clone());
+    stage.start();
+    let has_chosen = || members.feeds.load(Relaxed) > 0;
+    eventually("it asks for the first batch", async || has_chosen().then_some(())).await;
+    fs::rename(volume, path).unwrap();
+    stage.until_height(Height(100)).await;
 }
