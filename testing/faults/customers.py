@@ -36,7 +36,7 @@ class Line(NamedTuple):
 
 
 def place(position: str) -> list[int]:
-    return [int(it) for it in position.split(":")]
+    return [int(it) for it in position.removesuffix(" or earlier").split(":")]
 
 
 def judge(told: list[Line], settled: list[Line]) -> Iterator[Verdict]:

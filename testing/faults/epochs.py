@@ -27,7 +27,7 @@ PATIENCE_SECONDS = 60
 
 class EpochEpisodes(UpgradeEpisodes):
     epoch = 1
-    # On Ethereum it does while the archive is down.
+    # It does while the archive is down.
     leaver_may_wait = False
     # Each is played once before any is played again.
     faults_to_come: tuple[Callable[[Submit], None], ...] = ()

@@ -41,8 +41,8 @@ class CombinedEpisodes(EthereumEpisodes):
             "nothing": nullcontext,
             "the follower": self._without_follower,
         }
-        # On Ethereum, a leaver would wait for the archive.
-        if not (self.args.anvil and any(it.startswith("epoch") for it in events)):
+        # A leaver would wait for the archive.
+        if not any(it.startswith("epoch_replace") for it in events):
             outages["the archive"] = self.c.archive.outage
         down = self.random.choice(sorted(outages))
         self.detail += f"with {down} down"

@@ -56,9 +56,15 @@ impl Header {
     }
 
     pub(super) fn check(&self, committee: &Committee) -> Result<()> {
+        ensure!(self.epoch == committee.of_epoch(self.epoch).epoch, "wrong epoch");
+        self.check_settled(committee)
+    }
+
+    /// The ledger's word also covers the epochs before the pinned one.
+    pub(super) fn check_settled(&self, committee: &Committee) -> Result<()> {
         let committee = committee.of_epoch(self.epoch);
         ensure!(self.network == committee.network, "wrong network");
-        ensure!(self.epoch == committee.epoch, "wrong epoch");
+        ensure!(self.epoch <= committee.epoch, "wrong epoch");
         ensure!(self.height > 0, "height 0");
         ensure!(self.end().offset <= committee.parameters.max_segment_length, "past the segment");
         ensure!(self.forced <= self.count, "more forced than slots");

@@ -94,7 +94,7 @@ impl SettlementProof {
             input.expect(b"LKSP\x02")?;
             let (round, header) = (FinalRound::read(input)?, Header::read(input)?);
             round.verify(committee)?;
-            header.check(committee)?;
+            header.check_settled(committee)?;
             let is_settled =
                 header.is_under(input.path()?, round.settled_height, round.settled_root);
             ensure!(is_settled, "bad path to the header");
