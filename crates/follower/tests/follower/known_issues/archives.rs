@@ -57,3 +57,17 @@ async fn the_scrub_asks_members_that_are_leaving() {
     let repaired = eventually("a repair", async || store.peek(Object::Batches(Chunk(0))).await);
     repaired.await;
 }
+
+#[tokio::test]
+#[should_panic(expected = "it waits for the ledger")]
+async fn known_issue_an_archive_without_its_first_chunk_starts_no_follower_by_itself() {
+    let (mut stage, mut chain, store) = archiving().await;
+    crate::archive::fill(crate::archive::archive(&stage), grow(&mut chain, 96)).await;
+    store.poke(Object::Batches(Chunk(0)), None).await;
+    stage.config.read_archive = stage.config.archive.take();
+    stage.config.begin = larkspur_follower::Begin::Settled;
+    stage.silence_ledger();
+    stage.start();
+    let begun = stage.until_height(chain.log.last.height);
+    tokio::time::timeout(super::PATIENCE, begun).await.expect("it waits for the ledger");
+}
