@@ -299,6 +299,11 @@ fn advised(error: ServiceError, otherwise: &'static str) -> Failure {
             "run the version that made this directory"
         }
         ServiceError::RunsTwice(_) => "stop that one first",
+        ServiceError::SurplusSlots(_) => {
+            "if they were copied while the ledger ran, start on the current ones, or run \
+             `larkspur ledger restore` with an archive that has that round; if the note is of an \
+             abandoned copy, use --disown-once"
+        }
         ServiceError::NotDisowned(_) => {
             "start on the directory that has that round, or give --disown-once its number"
         }

@@ -108,6 +108,9 @@ pub enum ServiceError {
     /// The operator has disowned less than the directories lack (G22c).
     #[error("by its run note the ledger has signed in round {0}, which is not disowned")]
     NotDisowned(Round),
+    /// The directories may be a torn copy, whose open round has the slots of later ones (G22j).
+    #[error("by the run note, round {0} closed with fewer slots than the directories have in it")]
+    SurplusSlots(Round),
     /// See [`DiskError`].
     #[error(transparent)]
     Disk(#[from] DiskError),

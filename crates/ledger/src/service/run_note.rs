@@ -121,6 +121,11 @@ impl Service {
             }
             note = Note::default();
         }
+        // A torn copy, or true directories whose rival closed the round sooner: only the operator knows.
+        let open = file.round(written.round).filter(|_| written.round < note.released.round);
+        if open.is_some_and(|it| it.header.forced < written.offset) {
+            return Err(ServiceError::SurplusSlots(written.round));
+        }
         self.on_schedule_ms = self.on_schedule_ms.into_iter().chain(note.round_opened_ms()).min();
         let lacking = kept_of(written.round..note.released.round).filter_map(|it| file.round(it));
         if !self.writer.resume(&note, lacking.collect())? {
@@ -142,7 +147,9 @@ impl Ledger {
         let own_id = Some(end).filter(|&it| it <= written).and_then(|it| self.id_before(it));
         closed.is_some_and(|it| self.rounds.get(it.header.round).is_ok_and(|own| own != it))
             || open.is_some_and(|it| {
-                it.header.forced <= written.offset && !is_inbox_of(&it.header, open_slots)
+                // In a torn copy, the slots of later rounds follow.
+                let own = open_slots.get(..it.header.forced as usize);
+                own.is_some_and(|own| !is_inbox_of(&it.header, own))
             })
             || own_id.zip(note.last_id).is_some_and(|(own, noted)| own != noted)
     }

@@ -167,6 +167,39 @@ async fn one_true_directory_is_enough_after_the_note_has_stopped_old_copies() {
     assert_eq!(ledger.metric("catching_up").await, 0);
 }
 
+/// Its `forced` was copied a round after the rest, so its open round has a slot of the next.
+#[tokio::test]
+async fn a_torn_copy_does_not_start_and_leaves_the_note() {
+    for slots in 0..2 {
+        let mut ledger = noting();
+        let [first, second] = ledger.transactions();
+        ledger.stop();
+        let old = Snapshot::of(&ledger);
+        ledger.start().unwrap();
+        if slots > 0 {
+            ledger.force(&first).await.unwrap();
+        }
+        ledger.close().await;
+        assert_eq!(ledger.force(&second).await, Ok(Receipt(at(2, 0))));
+        ledger.stop();
+        let (mut torn, current) = (old.clone(), Snapshot::of(&ledger));
+        torn.0.extend(current.0.into_iter().filter(|(name, _)| name.ends_with("/forced")));
+        torn.put_back(&mut ledger);
+        for _ in 0..2 {
+            let refusal = ledger.open().err().expect("it has discarded the note");
+            assert!(refusal.to_string().contains("round 1 closed with fewer"), "{refusal}");
+        }
+        old.put_back(&mut ledger);
+        ledger.start().unwrap();
+        assert_eq!(ledger.metric("catching_up").await, 1);
+
+        torn.put_back(&mut ledger);
+        ledger.disowned_through = Round(2);
+        ledger.start().unwrap();
+        assert_eq!(ledger.metric("catching_up").await, 0);
+    }
+}
+
 #[tokio::test]
 async fn the_note_of_an_abandoned_copy_does_not_stop_the_true_directories() {
     let mut ledger = TestLedger::new();
