@@ -19,7 +19,7 @@ use std::{
 
 use bytes::Bytes;
 use larkspur_proof::{
-    Inbox,
+    Header, Inbox,
     codec::{Codec, length},
 };
 use larkspur_store::is_in_place;
@@ -44,8 +44,8 @@ const NO_PANIC: &str = "nothing panics while the lock is held";
 #[derive(Clone)]
 pub(super) struct Record {
     pub(super) payload: Bytes,
-    /// It was written and synced together with the record before it. Only in this may two copies of
-    /// the same history differ, as one that has caught up (G22f) synced at other times.
+    /// It was written and synced together with the record before it. In this two copies of the same
+    /// history may differ, as one that has caught up (G22f) synced at other times.
     pub(super) continues: bool,
 }
 
@@ -61,6 +61,7 @@ impl Record {
 pub(super) struct Mirror {
     copies: [CopyFile; 2],
     label: [u8; LABEL_BYTES],
+    kind: Kind,
     /// The records before this offset were synced. It is 0 until [`Self::resume_at`], and no
     /// read repairs anything until then.
     end: AtomicU64,
@@ -81,6 +82,7 @@ impl Mirror {
         Ok(Self {
             copies: [first?, second?],
             label: label.encode(),
+            kind: label.kind,
             end,
             writing,
             is_scrubbed,
@@ -282,6 +284,14 @@ impl Mirror {
         Ok(())
     }
 
+    /// A header that was restored without its batch has a later bound on its expiries. Either holds.
+    fn agree(&self, a: &Record, b: &Record) -> bool {
+        match self.kind {
+            Kind::Headers => a.payload.get(..Header::BYTES) == b.payload.get(..Header::BYTES),
+            Kind::Forced | Kind::Rounds => a.payload == b.payload,
+        }
+    }
+
     /// `None` only if both copies were read, and neither has an intact record here. A copy that
     /// cannot be read is neither believed nor changed (G20).
     fn read_if_intact(&self, offset: u64) -> Result<Option<Record>, DiskError> {
@@ -293,7 +303,7 @@ impl Mirror {
                 (in_first, in_second) => return in_first.and(in_second),
             };
         match outcome {
-            Ok(Some(same)) if same.payload == record.payload => {}
+            Ok(Some(same)) if self.agree(&same, &record) => {}
             Ok(Some(_)) => {
                 return Err(DiskError::Diverged(first.path.clone(), second.path.clone()));
             }
@@ -670,6 +680,26 @@ mod tests {
             [(0, Kind::Forced, 18), (1, Kind::Forced, 0), (0, Kind::Rounds, 0)]
         {
             assert_eq!(mirror(dir.path(), ledger, kind).find_end(0, 0).unwrap(), end);
+        }
+    }
+
+    #[test]
+    fn copies_of_a_header_may_differ_only_in_their_bound_on_expiries() {
+        for kind in Kind::ALL {
+            let dir = tempfile::tempdir().unwrap();
+            let mirror = mirror(dir.path(), 0, kind);
+            for (differs_at, is_bound) in [(Header::BYTES - 1, false), (Header::BYTES, true)] {
+                for (copy, value) in mirror.copies.iter().zip(1..) {
+                    let mut payload = vec![0; Header::BYTES + 8];
+                    payload[differs_at] = value;
+                    let record = Record { payload: payload.into(), continues: false };
+                    copy.write(0, &mirror.encode(0, &record)).unwrap();
+                }
+                match is_bound && matches!(kind, Kind::Headers) {
+                    true => assert_eq!(mirror.read(0).unwrap().len(), Header::BYTES + 8),
+                    false => assert!(matches!(mirror.read(0), Err(DiskError::Diverged(..)))),
+                }
+            }
         }
     }
 
