@@ -161,7 +161,7 @@ impl Ledger {
     /// Notes each release, the wait and the time. It never ends.
     pub(super) async fn keep_run_note(self: &Arc<Self>, mut kept: Option<(NoteFile, Note)>) {
         let (boot, at_start) = (boot(), self.tip.borrow().clone());
-        while let Some((file, mut note)) = kept {
+        while let Some((mut file, mut note)) = kept {
             let (noted, tip) = (note.released, self.tip.borrow().clone());
             self.note_times(&mut note, &tip, &at_start, &boot);
             // What a catch-up has been shown may be of an abandoned copy, and must not bind the true one.
@@ -169,12 +169,14 @@ impl Ledger {
                 note.released = self.release.allowed().min(tip.written).max(noted);
             }
             let (ledger, released) = (self.clone(), note.released);
-            let save = move || match ledger.save_note(&file, &mut note, noted) {
+            let save = move || match ledger.save_note(&mut file, &mut note, noted) {
                 Ok(()) => Some((file, note)),
                 Err(error) => {
                     tracing::error!(%error, file = %file.path.display(), "going on without a run note");
                     // What it holds would vouch for a directory that is about to be old.
-                    _ = fs::remove_file(&file.path);
+                    if !file.is_gone() {
+                        _ = fs::remove_file(&file.path);
+                    }
                     None
                 }
             };
@@ -213,7 +215,8 @@ impl Ledger {
     }
 
     /// Writes the note, and syncs it if it has come further than was `noted`. It blocks.
-    fn save_note(&self, file: &NoteFile, note: &mut Note, noted: Position) -> io::Result<()> {
+    fn save_note(&self, file: &mut NoteFile, note: &mut Note, noted: Position) -> io::Result<()> {
+        file.keep_in_place()?;
         if note.released == noted {
             return file.write_note(note);
         }

@@ -216,6 +216,40 @@ async fn known_issue_no_restore_gets_past_old_headers_that_every_archive_has_los
 }
 
 #[tokio::test]
+#[should_panic(expected = "OutOfDate")]
+async fn known_issue_a_torn_backup_beyond_the_archive_takes_its_next_round() {
+    let mut story = Story::of(1).await;
+    let archive = story.archive("archive").await;
+    story.ledger.stop();
+    let mut torn = Snapshot::of(&story.ledger);
+    story.ledger.start().unwrap();
+    let next = story.ledger.close().await.round;
+    story.ledger.force(&story.ledger.transactions::<1>()[0]).await.unwrap();
+    story.ledger.stop();
+    let later = Snapshot::of(&story.ledger).0;
+    torn.0.extend(later.into_iter().filter(|(name, _)| name.ends_with("/forced")));
+    torn.put_back(&mut story.ledger);
+    story.restore(&[archive]).await.unwrap();
+    story.ledger.start().unwrap();
+    _ = call(&story.ledger, 0, seen(&next)).await;
+    story.ledger.stop();
+}
+
+#[tokio::test]
+#[should_panic(expected = "it blames the current directory")]
+async fn known_issue_a_copy_from_before_a_restore_does_not_displace_the_current_directory() {
+    let mut story = Story::of(1).await;
+    let archive = story.archive("archive").await;
+    story.ledger.stop();
+    let old = Snapshot::of(&story.ledger);
+    lose_directories(&mut story.ledger);
+    story.restore(&[archive]).await.unwrap();
+    old.put_back_only(&mut story.ledger, DIRS[0]);
+    let refusal = story.ledger.open().err().map(|it| it.to_string()).unwrap_or_default();
+    assert!(!refusal.contains("data-mirror/"), "it blames the current directory: {refusal}");
+}
+
+#[tokio::test]
 async fn a_restore_whose_only_archive_has_a_forks_losing_side_takes_that() {
     let mut story = Story::of(1).await;
     let (mut log, mut batches) = (story.log.clone(), story.batches.clone());

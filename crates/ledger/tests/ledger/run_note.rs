@@ -167,6 +167,17 @@ async fn one_true_directory_is_enough_after_the_note_has_stopped_old_copies() {
     assert_eq!(ledger.metric("catching_up").await, 0);
 }
 
+#[tokio::test]
+async fn a_note_that_is_deleted_under_a_running_ledger_is_made_again() {
+    let mut ledger = noting();
+    let (old, [forced]) = (Snapshot::of(&ledger), ledger.transactions());
+    fs::remove_file(ledger.file("run-note")).unwrap();
+    ledger.force(&forced).await.unwrap();
+    old.put_back(&mut ledger);
+    ledger.start().unwrap();
+    assert_eq!(ledger.metric("catching_up").await, 1);
+}
+
 /// Its `forced` was copied a round after the rest, so its open round has a slot of the next.
 #[tokio::test]
 async fn a_torn_copy_does_not_start_and_leaves_the_note() {

@@ -11,7 +11,7 @@ use std::{
 
 use bytes::Bytes;
 use larkspur_proof::{FinalRound, Round, codec::Codec};
-use larkspur_store::durable::sync_name;
+use larkspur_store::{durable::sync_name, is_in_place};
 use rustix::{fs::OFlags, process::geteuid};
 
 use super::Note;
@@ -50,6 +50,22 @@ impl NoteFile {
         };
         let file = open().map_err(TryLockError::Error)?;
         file.try_lock().map(|()| Self { file, path: path.into() })
+    }
+
+    pub(super) fn is_gone(&self) -> bool {
+        is_in_place(&self.file, &self.path, 0).is_ok_and(|it| !it)
+    }
+
+    /// Makes the file again if it has been deleted or replaced.
+    pub(super) fn keep_in_place(&mut self) -> io::Result<()> {
+        if self.is_gone() {
+            let (new, note) = (Self::open(&self.path)?, self.note());
+            let old = std::mem::replace(self, new);
+            let mut rounds = kept_of(Round(0)..note.released.round).filter_map(|it| old.round(it));
+            rounds.try_for_each(|it| self.write_round(&it))?;
+            self.write_note(&note).and_then(|()| self.sync())?;
+        }
+        Ok(())
     }
 
     /// It is empty if the file is new or damaged.
