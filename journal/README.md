@@ -718,6 +718,85 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [1663](1663-bug-tests-of-pruning-were-one-batch-short.md) The follower's tests of pruning were one batch short.
 - [1798](1798-leads-left-by-the-later-testers.md) Leads that the testers of the fixes from 1400 on left.
 - [1799](1799-what-the-later-fixes-cost.md) What the fixes from 1400 on cost without faults.
+- [1800](1800-bug-the-run-note-died-with-a-boot.md) The run note died with a boot.
+- [1801](1801-bug-an-old-copy-signed-a-noted-round-again.md) An old copy signed a round again that its run note knew of.
+- [1802](1802-bug-an-old-run-note-lost-a-receipt.md) An old run note lost a receipt.
+- [1803](1803-bug-an-unsigned-answer-erased-members-backups.md) An unsigned answer erased members' backups.
+- [1804](1804-bug-a-move-at-the-upgrade-gave-up-a-last-copy.md) A move together with the upgrade gave up a last copy.
+- [1805](1805-bug-a-torn-backup-never-caught-up.md) A torn backup never caught up.
+- [1806](1806-bug-a-restore-kept-a-forks-losing-side.md) A restore kept a fork's losing side.
+- [1807](1807-bug-a-restore-refused-a-backup-across-a-change.md) A restore refused a backup that was copied across a change of committee.
+- [1808](1808-bug-a-damaged-round-was-never-repaired.md) A backup's damaged round was never repaired.
+- [1809](1809-bug-an-old-copy-judged-by-an-old-limit.md) An old copy called a settled payment `oversized`.
+- [1810](1810-bug-a-restarted-ledger-never-pruned-again.md) A restarted ledger never pruned again.
+- [1811](1811-bug-the-ids-of-a-repaired-batch-stayed-in-memory.md) The ids of a repaired batch stayed in memory.
+- [1812](1812-what-stays-open-in-the-ledger.md) What stays open in the ledger.
+- [1813](1813-bug-a-restore-waited-for-a-hung-archive.md) A restore waited for a hung archive at each round.
+- [1840](1840-bug-retired-keys-could-push-a-false-closing-proof.md) Retired keys could push a false closing proof to a wiped node.
+- [1841](1841-bug-an-empty-archive-counted-as-lacking-everything.md) An empty archive counted as lacking everything, and a new one as broken.
+- [1842](1842-bug-a-round-amid-lost-ones-counted-as-pruned.md) An intact round amid hundreds of lost ones counted as pruned.
+- [1843](1843-bug-verify-to-missed-rounds-beyond-an-old-head.md) `verify --to` missed rounds beyond an old `head`.
+- [1844](1844-bug-one-blocks-events-could-fill-every-search.md) One block's events could fill every truncated search.
+- [1845](1845-bug-a-new-follower-could-not-use-an-archive-without-its-first-chunk.md) A new follower could not use an archive without its first chunk.
+- [1846](1846-bug-an-unusable-archive-stopped-a-followers-restart.md) An archive's directory that could not be used stopped a follower's restart.
+- [1847](1847-bug-partial-rounds-stayed-partial-after-a-repair.md) Partial rounds stayed partial after a repair.
+- [1848](1848-bug-a-follower-called-bulk-submission-an-unknown-path.md) A follower called bulk submission an unknown path.
+- [1849](1849-what-stays-open-for-history.md) What stays open for history.
+- [1850](1850-bug-offers-that-had-to-be-settled-stopped-settlement.md) Offers that had to be settled stopped settlement.
+- [1851](1851-bug-a-late-mount-stranded-a-wiped-follower.md) A late mount stranded a wiped follower.
+- [1880](1880-bug-an-old-copy-of-a-wallet-paid-again.md) An old copy of a wallet paid a key again.
+- [1881](1881-bug-a-later-committee-file-could-not-finish-a-payment.md) A later committee file could not finish an earlier payment.
+- [1882](1882-bug-a-runner-without-digests-missed-a-fork.md) A runner that saved no digests could miss a fork.
+- [1883](1883-bug-a-search-of-the-log-never-ended.md) A search of the log could fail until a restart, or never end.
+- [1884](1884-bug-two-more-uses-of-the-pinned-limits.md) Two more uses of the pinned committee's limits.
+- [1885](1885-bug-retired-keys-fooled-an-online-till.md) Retired keys fooled an online till that had an old file.
+- [1886](1886-bug-a-silent-call-to-submit-was-kept.md) Python and TypeScript kept a call to `Submit` that had fallen silent.
+- [1887](1887-bug-a-forked-python-worker-aborted.md) A forked Python worker aborted.
+- [1888](1888-a-complete-feed-of-chosen-senders-is-the-whole-feed.md) A complete feed of chosen senders is the whole feed.
+- [1889](1889-an-expired-attempt-still-cannot-be-forced.md) An attempt that expired while its wallet was down still cannot be forced.
+- [1890](1890-bug-a-till-with-a-timeout-took-nothing.md) A till with a timeout took no payment while the ledger was silent.
+- [1891](1891-bug-a-busy-senders-copy-overran-its-deadline.md) The copy of a busy sender's wallet overran its deadline.
+- [1892](1892-bug-a-backup-of-hard-links-paid-again.md) A backup of hard links paid a key again.
+- [1893](1893-bug-one-sender-hid-a-snapshot-from-another.md) One sender hid a snapshot from another.
+- [1894](1894-bug-a-second-sender-searched-too-little.md) The second sender of a restored wallet searched too little.
+- [1895](1895-bug-a-shorter-lifetime-ended-a-search-early.md) A shorter lifetime ended a copy's search early.
+- [1896](1896-bug-an-unknown-payment-had-no-transaction.md) In Python, an unknown payment had no transaction.
+- [1897](1897-bug-two-copies-that-still-pay-again.md) Two kinds of copy still pay a key again.
+- [1920](1920-bug-a-paused-member-said-expired.md) A paused member said `expired` of what had been forced.
+- [1921](1921-bug-bench-excused-a-window-with-f-members-down.md) `bench` excused a window in which only f members were down.
+- [1922](1922-bug-a-slow-ledger-clock-put-log-time-back.md) A slow clock at the ledger put log time back.
+- [1923](1923-bug-a-restarted-ledger-confirmed-a-clock-jump.md) A restarted ledger confirmed a short jump of a shared clock.
+- [1924](1924-bug-members-that-rejoin-kept-the-quorum-waiting.md) Members that rejoined kept the quorum waiting.
+- [1925](1925-bug-skipped-views-each-cost-a-deadline.md) The views that a failed handover skipped each cost a deadline.
+- [1926](1926-bug-a-member-took-its-own-queue-for-distance.md) A member took its own queue for distance.
+- [1927](1927-bug-a-far-quorum-made-a-lane-look-late.md) A far quorum made a lane look late.
+- [1928](1928-bug-a-very-distant-member-never-rejoined.md) A member 1.5 s away never rejoined.
+- [1929](1929-three-attempts-on-narrow-links.md) Three attempts on narrow links.
+- [1930](1930-bug-restarted-joiners-waited-for-the-ledger.md) Joiners that had restarted waited for a dead ledger.
+- [1950](1950-a-bound-is-the-only-way-to-make-a-task-set.md) A bound is the only way to make a set of tasks.
+- [1951](1951-bug-a-connection-was-charged-nothing.md) A connection was charged nothing.
+- [1952](1952-bug-a-surplus-connection-was-closed-unanswered.md) A surplus connection was closed unanswered.
+- [1953](1953-bug-scattered-repeats-were-not-answered.md) Repeats that were scattered over old batches got no answer.
+- [1954](1954-bug-an-overload-slowed-a-light-client.md) An overload slowed a light client.
+- [1955](1955-bug-a-burst-was-accepted-and-then-late.md) A burst was accepted, and then confirmed late.
+- [1956](1956-three-bounds-that-stay-open.md) Three bounds that stay open.
+- [1980](1980-bug-leavers-went-before-the-archive.md) With the stand-in, leavers went before their archives had their log.
+- [1981](1981-bug-retire-keys-left-the-secret-behind-a-link.md) `retire-keys` left the old secret behind a link.
+- [1982](1982-bug-setup-join-ignored-flags.md) `setup join` ignored flags if `member.toml` existed.
+- [1983](1983-bug-setup-join-refused-a-mount-point.md) `setup join` refused a mount point.
+- [1984](1984-bug-successors-waited-to-post-to-a-restored-ledger.md) Members with later keys waited 40 s to post to a restored ledger.
+- [1985](1985-bug-forcing-a-settled-transaction-said-expired.md) On Ethereum, forcing a settled transaction said `expired`.
+- [1986](1986-bug-no-advice-for-a-plan-with-no-founder-and-no-ledger.md) With no founder and no ledger, nothing said how to change the committee.
+- [1987](1987-bug-a-torn-copy-discarded-the-run-note.md) A torn copy discarded the run note.
+- [1988](1988-bug-a-repaired-header-diverged.md) A repaired header diverged from its intact copy.
+- [1989](1989-bug-a-deleted-run-note-was-not-noticed.md) A deleted run note was not noticed.
+- [2000](2000-bug-one-false-height-ended-posting.md) One false height ended a member's posting for good.
+- [2001](2001-bug-a-silent-call-to-the-ledger-was-kept.md) A silent call to the ledger was kept for ever.
+- [2002](2002-bug-a-test-damaged-the-only-current-safety-file.md) A test damaged the only current safety file.
+- [2003](2003-the-fault-player-draws-features-together.md) The fault player draws features together.
+- [2010](2010-verdicts-on-what-the-manuals-conceded.md) Verdicts on what the manuals of 0.2.0 conceded.
+- [2098](2098-leads-and-a-review-of-the-fixes-from-1800-on.md) Leads, and a review of the fixes from 1800 on.
+- [2099](2099-what-the-fixes-from-1800-on-cost.md) What the fixes from 1800 on cost.
 
 ## The old words
 
