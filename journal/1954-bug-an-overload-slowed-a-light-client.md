@@ -30,5 +30,6 @@ Two other expected failures now show on other seeds.
 
 **The second fix is undone**, by `protocol: let an idle lane begin with a whole block again`. With it, seed 5500000124 of a campaign missed the liveness bound, with 4,500 ms against 4,484. The figures above were taken with it, and both tests pass without it.
 That seed has a timeout of 150 ms on links of 100 Mbit/s, which is a known issue, so the fix may only have moved that bug to another seed. The 1,500 seeds from 5500000300 had four failures before the fixes from 1800 on (those that end in 0472, 0598, 0891 and 1217), and four with all of them (0472, 0891, 1217 and 1458).
+In that seed one member stays 20 to 30 batches behind, which is too few for its peers to withhold bundles (R11), so it gets much twice. We tried to start R11 once such a lag has lasted, in `protocol: try withholding bundles from a member that stays a little behind`. With five waits from 0.2 to 3 s, the seed still failed.
 
 **Not shown.** The run on 31 machines, with a median of 331 beside 400,000 a second, was under a high load for most of its time. We have not repeated it, and do not expect these fixes to change it.

@@ -34,4 +34,6 @@ Those count from when the burst was due, so they include the time to send it, an
 **Tests.** `a_burst_of_300_000_misses_the_latency_promise`, which was the expected failure, `a_burst_on_faster_machines_is_confirmed_in_time_or_refused`, and `none_of_the_peak_load_is_refused_when_f_leaders_in_a_row_fail`.
 The last row of the first table stays a known issue, as another test requires that none of that burst is refused.
 
+**Correction: the first test is an expected failure again.** The smaller start made a campaign fail, and [is undone](1954-bug-an-overload-slowed-a-light-client.md). At 25 µs the burst now takes 425/604 ms, so it keeps the promised p99, and misses the median. The other two tests pass.
+
 **Cost.** Most of a burst of over 110,000 is now refused, where all of it was confirmed within seconds. A load that jumps from nothing to near the committee's capacity looks the same at first.

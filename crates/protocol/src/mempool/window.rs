@@ -134,7 +134,7 @@ impl Window {
     /// How much a lane may have unsequenced. Lanes that fill at the same moment cannot see each other
     /// yet, so it exceeds twice an equal share, or one full block, only by what it has just had certified.
     pub fn share(&self, lane: MemberId) -> u64 {
-        self.sending_share(lane).saturating_sub(self.in_batches[lane.index()])
+        self.uncertified_share(lane).saturating_sub(self.in_batches[lane.index()])
     }
 
     /// Pacing: how much of that it may send in `interval_ms`, so that its share is spread over the
@@ -146,7 +146,7 @@ impl Window {
 
     fn pace(&self, lane: MemberId, interval_ms: u64, round_trip_ms: u64) -> u64 {
         let queue_ms = if self.is_load_high { 0 } else { self.queue_ms().min(PROVEN_MS) };
-        self.sending_share(lane).saturating_mul(interval_ms)
+        self.uncertified_share(lane).saturating_mul(interval_ms)
             / (CERTIFICATE_DELAYS * round_trip_ms / 2 + queue_ms).max(1)
     }
 
@@ -185,20 +185,11 @@ impl Window {
     /// How much of a lane this member acknowledges (L4). It is above what an honest lane holds, as
     /// members' windows differ a little. It is what limits a Byzantine lane.
     pub fn allowance(&self, lane: MemberId) -> u64 {
-        let share = self.uncertified_share(lane, cost(Load::BASE_BLOCK));
-        (share * 5 / 4).saturating_sub(self.in_batches[lane.index()])
+        (self.uncertified_share(lane) * 5 / 4).saturating_sub(self.in_batches[lane.index()])
     }
 
-    /// A lane that was idle begins with half a block, as all may be beginning at once.
-    fn sending_share(&self, lane: MemberId) -> u64 {
-        let block = cost(Load::BASE_BLOCK);
-        let is_proven = self.is_load_high || self.size > OPEN;
-        let warming = block.min(block / 2 + 4 * self.lately[lane.index()]);
-        self.uncertified_share(lane, if is_proven { block } else { warming })
-    }
-
-    fn uncertified_share(&self, lane: MemberId, most_at_once: u64) -> u64 {
-        let at_once = most_at_once.min(2 * self.size / self.lately.len() as u64);
+    fn uncertified_share(&self, lane: MemberId) -> u64 {
+        let at_once = cost(Load::BASE_BLOCK).min(2 * self.size / self.lately.len() as u64);
         self.level.min(at_once + self.lately[lane.index()])
     }
 

@@ -41,30 +41,24 @@ pub struct Withholding {
     repeats: Option<Repeat>,
     /// When it was last too far behind to follow consensus.
     outrun_ms: u64,
-    /// When it last lacked few enough batches to ask for bundles, or stopped trying to get there.
-    close_ms: u64,
     /// When bundles could first come again: a round trip after it last asked for them.
     resumed_ms: Option<u64>,
 }
 
 impl Withholding {
     pub fn new(size: usize) -> Self {
-        Self { peers: vec![Peer::default(); size], repeats: None, outrun_ms: 0, close_ms: 0, resumed_ms: None }
+        Self { peers: vec![Peer::default(); size], repeats: None, outrun_ms: 0, resumed_ms: None }
     }
 
     /// Says that this member is behind, from when it lacks many batches until it has caught up.
     pub fn announce(&mut self, cx: &mut Context, safety: &Safety) {
-        let close = CLOSE_BATCHES + batches_made_in(cx.round_trip_ms) + distance_batches(cx);
-        if self.repeats.is_some() || !is_behind_by(safety, close + CLOSE_BATCHES) {
-            self.close_ms = cx.clock.now_ms;
-        }
-        static T: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("TT").map_or(1000, |it| it.parse().unwrap()));
-        if !is_caught_up(cx, safety) || cx.clock.passed(self.close_ms, *T) {
+        if !is_caught_up(cx, safety) {
             self.outrun_ms = cx.clock.now_ms;
             if is_behind_by(safety, CLOSE_BATCHES) {
                 self.repeats.get_or_insert_default();
             }
         }
+        let close = CLOSE_BATCHES + batches_made_in(cx.round_trip_ms) + distance_batches(cx);
         let is_over = |_: &mut Repeat| {
             is_caught_up(cx, safety)
                 && (!is_behind_by(safety, close) || cx.clock.passed(self.outrun_ms, CLOSING_MS))
