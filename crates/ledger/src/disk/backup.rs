@@ -14,7 +14,7 @@ use super::{
     open::{commit_point, find_stores},
     restore::FoundStore,
     rounds::ROUND_BYTES,
-    target, validity,
+    target, unplaced, validity,
 };
 
 /// So many headers are written with one sync.
@@ -59,15 +59,14 @@ pub(crate) fn mend_backup(
         }
     }
     let saved = points.into_iter().flatten().reduce(CommitPoint::max);
-    // Transactions after that round may be of several rounds, and the archive has them all.
-    if archived <= point.round
-        && point.round == newest_round
-        && saved.is_none_or(|it| it.round <= point.round)
-    {
-        point.forced_end = rounds.forced.find_end(point.forced_end, 0)?;
+    // `forced` may have been copied rounds later. Only a commit point says that a slot is in the open round.
+    let (open_start, intact) = (point.forced_end, rounds.forced.find_end(point.forced_end, 0)?);
+    if let Some(saved) = saved.filter(|it| it.round == point.round && archived <= point.round) {
+        point.forced_end = saved.forced_end.clamp(open_start, intact);
     }
     let is_torn = listed < posted
         || point.round < newest_round
+        || point.forced_end < intact
         || saved.is_some_and(|it| it.max(point) != point);
     if !is_torn && (archived <= point.round || point.forced_end == length(Kind::Forced)) {
         return Ok(());
@@ -76,6 +75,9 @@ pub(crate) fn mend_backup(
     tracing::warn!(round = %point.round, "going back to the backup's last whole round");
     if !dirs.both().iter().all(|dir| dir.join(target::FILE_NAME).exists()) {
         target::write(dirs, &Default::default())?;
+    }
+    if point.forced_end < intact {
+        unplaced::save(dirs, &rounds, point.round, (open_start, intact))?;
     }
     let ends = [point.round.0 * ROUND_BYTES, point.forced_end, listed.0 * HEADER_BYTES];
     for (file, end) in [&rounds.rounds, &rounds.forced, &headers].into_iter().zip(ends) {

@@ -40,6 +40,7 @@ mod skipping;
 mod small_files;
 mod stores;
 mod target;
+mod unplaced;
 mod unreadable;
 mod validity;
 
@@ -61,6 +62,7 @@ pub(crate) use self::{
     rewind::rewind,
     rounds::Rounds,
     skipping::Skipping,
+    unplaced::Unplaced,
     validity::create_old_copy,
 };
 use self::{

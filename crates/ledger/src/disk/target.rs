@@ -5,7 +5,7 @@ use std::{fs, io};
 use larkspur_proof::{Committee, codec::Codec};
 use larkspur_store::durable;
 
-use super::{At, CommitPoint, Directories, Disk, DiskError, sync_with_parent};
+use super::{At, CommitPoint, Directories, Disk, DiskError, sync_with_parent, unplaced};
 use crate::witness::Seen;
 
 /// It needs no checksum, as its signatures are verified.
@@ -71,9 +71,10 @@ impl Disk {
         let mut contents = self.small_files.lock();
         contents.remove(FILE_NAME);
         for dir in self.dirs.both() {
-            let path = dir.join(FILE_NAME);
-            if path.try_exists().at(&path)? {
-                fs::remove_file(&path).at(&path)?;
+            for path in [unplaced::FILE_NAME, FILE_NAME].map(|name| dir.join(name)) {
+                if path.try_exists().at(&path)? {
+                    fs::remove_file(&path).at(&path)?;
+                }
             }
             sync_with_parent(dir)?;
         }

@@ -34,8 +34,8 @@ impl From<larkspur_archive::Error> for ServiceError {
 }
 
 impl Service {
-    /// Brings old or empty directories as far as the archives reach, of which there must be one, and prunes
-    /// as it goes. They stay marked as an old copy, so a ledger that is started on them signs nothing until
+    /// Brings old or empty directories as far as the archives reach, and prunes as it goes. With no archive,
+    /// they must be a backup. They stay marked as an old copy, so a ledger that is started on them signs nothing until
     /// a quorum of members has called. It may be interrupted, and called again.
     ///
     /// Without the number of `copies` that pruning takes (G28), it prunes only directories that it finds empty.
@@ -50,10 +50,15 @@ impl Service {
         }
         let sources = Sources::of(archives).await?;
         let mut known = saved_committees(&config.dirs, &config.committee);
-        sources.learn_committees(&mut known).await;
+        let has_archives = !archives.is_empty();
+        if has_archives {
+            sources.learn_committees(&mut known).await;
+        }
         let (backup, archived) = (config.clone(), sources.round);
         let prepare = move || {
-            create_old_copy(&backup.dirs, &backup.key.public())?;
+            if has_archives {
+                create_old_copy(&backup.dirs, &backup.key.public())?;
+            }
             mend_backup(&backup.dirs, &known, archived)
         };
         spawn_blocking(prepare).await??;

@@ -10,7 +10,7 @@ use larkspur_proof::{Committees, Height, Round};
 
 #[derive(Clone)]
 pub(super) struct Sources {
-    /// Those that answered at the start. There is at least one.
+    /// Those that answered at the start. If none was named, nothing may be read.
     pub(super) archives: Vec<Archive>,
     /// The last batch that any of them has.
     pub(super) height: Height,

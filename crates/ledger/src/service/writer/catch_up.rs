@@ -6,7 +6,9 @@
 use std::{collections::BTreeMap, fmt, time::Instant};
 
 use larkspur_chain::slots::is_inbox_of;
-use larkspur_proof::{Batch, FinalRound, Header, Height, Inbox, Position, Round, Transaction};
+use larkspur_proof::{
+    Batch, FinalRound, Header, Height, Inbox, Position, Round, Transaction, TxId,
+};
 
 use super::{InboxShares, Note, Writer};
 use crate::{
@@ -65,6 +67,14 @@ impl CatchUp {
         self.target.next_slot().max(self.note.released)
     }
 
+    /// The slots whose transactions it knows by their ids.
+    fn known_slots(&self) -> Vec<(Position, TxId)> {
+        let Note { released, last_id, .. } = self.note;
+        let noted = released.offset.checked_sub(1).map(|offset| Position { offset, ..released });
+        let shown = self.target.receipt.as_ref().map(|it| (it.position, it.id));
+        noted.zip(last_id).into_iter().chain(shown).collect()
+    }
+
     /// Whether these give the last noted slot to another transaction, or are too many for a noted round.
     fn rules_out_slots(&self, slots: &SignedSlots) -> bool {
         let (Note { released, last_id, .. }, first) = (&self.note, slots.first);
@@ -102,6 +112,7 @@ impl Writer {
             return Ok(None);
         }
         tracing::error!("the directories are an old copy, and have not caught up yet");
+        self.unplaced = self.disk.unplaced();
         self.raise_target(target.clone())?;
         self.restore_rounds()?;
         self.sync()?;
@@ -248,15 +259,19 @@ impl Writer {
         let absorbed_end = self.absorbed_end();
         let Some(catch_up) = &mut self.catch_up else { return Ok(None) };
         catch_up.has_had_lull |= is_in_lull;
-        if is_waiting || slot < catch_up.end().max(absorbed_end) {
+        let (end, known) = (catch_up.end().max(absorbed_end), catch_up.known_slots());
+        if !is_waiting && self.restore_open_slots_from_backup(end, &known) {
+            return self.sync().and_then(|()| self.finish_catch_up());
+        }
+        if is_waiting || slot < end {
             let mut round = slot.round;
-            while catch_up.rounds.contains_key(&round) {
+            while self.catch_up.iter().any(|it| it.rounds.contains_key(&round)) {
                 round = round.next();
             }
             return Ok(Some(Wanted { round, slot: Some(slot) }));
         }
         self.disk.remove_target()?;
-        (self.catch_up, self.drafts) = Default::default();
+        (self.catch_up, self.drafts, self.unplaced) = Default::default();
         self.shares =
             InboxShares::new(self.state.committee().parameters(), self.state.inbox_usage());
         tracing::warn!(next_slot = %slot, "the ledger has caught up");
@@ -314,7 +329,7 @@ impl Writer {
         Ok(())
     }
 
-    fn restore_slot(&mut self, transaction: &Transaction) {
+    pub(super) fn restore_slot(&mut self, transaction: &Transaction) {
         let transaction = transaction.detached();
         self.state.add_forced(transaction.clone());
         self.write_slot(transaction);
@@ -325,11 +340,15 @@ impl Writer {
     pub(super) fn restore_rounds(&mut self) -> Result<(), DiskError> {
         while let Some((round, drafted_by)) = self.next_round() {
             self.restore_inbox_from_own_batch(round.header.round)?;
-            let (header, open) = (&round.header, self.state.open());
+            let header = &round.header;
             let start = Position { round: header.round, offset: 0 };
             let follows = self.slots.digest_before(start) == Some(header.parent)
                 && !(drafted_by.is_some()
                     && self.catch_up.iter().any(|it| it.rules_out_round(&round)));
+            if follows && self.state.open().len() < header.forced as usize {
+                self.restore_inbox_from_backup(header);
+            }
+            let open = self.state.open();
             let is_posted = header.settled_height <= self.state.posted().height;
             if follows && (open.len() < header.forced as usize || !is_posted) {
                 break;

@@ -1,0 +1,72 @@
+//! The file `unplaced`: the forced transactions that a backup has after its last whole round (G29). They
+//! are in the order of their slots, but only the rounds that a catch-up brings say where each round ends.
+
+use std::fs;
+
+use larkspur_proof::{Round, Transaction, codec::Codec, codec_of_fields};
+use larkspur_store::durable;
+
+use super::{At, Directories, Disk, DiskError, Rounds, mirror::FRAME_BYTES};
+
+pub(super) const FILE_NAME: &str = "unplaced";
+/// They are held in memory. Any beyond this, which is over 40 full rounds, are only set aside.
+const MAX_BYTES: u64 = 256 << 20;
+
+pub(crate) struct Unplaced {
+    /// The round that the transactions follow.
+    after: Round,
+    /// Where they ended in `forced`.
+    end: u64,
+    transactions: Vec<Transaction>,
+}
+
+codec_of_fields!(Unplaced { after, end, transactions });
+
+impl Unplaced {
+    /// Those that follow the `last` of the `rounds`.
+    pub(crate) fn after(&mut self, last: Round, rounds: &Rounds) -> &[Transaction] {
+        if last < self.after {
+            return &[];
+        }
+        let placed = rounds.count_forced(std::mem::replace(&mut self.after, last), last);
+        self.transactions.drain(..self.transactions.len().min(placed as usize));
+        &self.transactions
+    }
+}
+
+/// Saves the transactions from the end of the round `after`, at `start`, up to `intact`. A restore that is
+/// run again finds fewer, and keeps the file.
+pub(super) fn save(
+    dirs: &Directories,
+    rounds: &Rounds,
+    after: Round,
+    (start, intact): (u64, u64),
+) -> Result<(), DiskError> {
+    let (mut end, mut transactions) = (start, Vec::new());
+    while end < intact.min(start + MAX_BYTES) {
+        let payload = rounds.forced.read(end)?;
+        end += FRAME_BYTES + payload.len() as u64;
+        transactions.push(Transaction::from_bytes(payload)?);
+    }
+    let kept = load(dirs).filter(|it| it.end >= end);
+    let mut bytes = kept.unwrap_or(Unplaced { after, end, transactions }).to_bytes();
+    bytes.extend(crc32fast::hash(&bytes).to_be_bytes());
+    let paths = dirs.both().map(|dir| dir.join(FILE_NAME));
+    paths.iter().try_for_each(|path| durable::replace(path, &bytes).at(path))
+}
+
+fn load(dirs: &Directories) -> Option<Unplaced> {
+    dirs.both().iter().find_map(|dir| {
+        let bytes = fs::read(dir.join(FILE_NAME)).ok()?;
+        let (contents, checksum) = bytes.split_last_chunk()?;
+        let is_intact = crc32fast::hash(contents) == u32::from_be_bytes(*checksum);
+        is_intact.then(|| Unplaced::from_bytes(contents.to_vec()).ok())?
+    })
+}
+
+impl Disk {
+    /// `None` unless a restore has saved some, and its catch-up has not ended.
+    pub(crate) fn unplaced(&self) -> Option<Unplaced> {
+        load(&self.dirs)
+    }
+}
