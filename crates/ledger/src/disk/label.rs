@@ -8,7 +8,7 @@ use std::{
 
 use larkspur_proof::{PublicKey, codec_of_fields};
 
-use super::{At, Directories, DiskError, mirror};
+use super::{At, Directories, DiskError, mirror, mixed_pair};
 
 const MAGIC: &[u8; 4] = b"LKLG";
 /// Every version keeps the label's layout, so that another version can be told from damage.
@@ -73,13 +73,22 @@ impl Label {
 }
 
 /// The ledger that the files belong to, or `None` if none has an intact label with `key`. It fails
-/// if they disagree, and names a file of the minority, or else of the mirror.
+/// if they disagree. Unless each directory has an id of its own, it then names a file of the minority.
 pub(super) fn identify(dirs: &Directories, key: &PublicKey) -> Result<Option<LedgerId>, DiskError> {
-    let mut claims = Vec::new();
+    let (mut claims, mut ids) = (Vec::new(), [Vec::new(), Vec::new()]);
     for kind in Kind::ALL {
-        for path in mirror::paths(dirs, kind) {
-            claims.extend(claimed_ledger(&path, kind)?.map(|ledger| (ledger, path)));
+        for (path, ids) in mirror::paths(dirs, kind).into_iter().zip(&mut ids) {
+            let claim = claimed_ledger(&path, kind)?;
+            ids.extend(claim.filter(|it| !ids.contains(it)));
+            claims.extend(claim.map(|ledger| (ledger, path)));
         }
+    }
+    if let (&[first], &[second]) = (&ids[0][..], &ids[1][..])
+        && first != second
+        && first.is_of(key)
+        && second.is_of(key)
+    {
+        return Err(mixed_pair::refusal(dirs, [first, second]));
     }
     let votes = |ledger: &LedgerId| claims.iter().filter(|(it, _)| it == ledger).count();
     let own = claims.iter().rev().map(|&(ledger, _)| ledger).filter(|ledger| ledger.is_of(key));

@@ -28,6 +28,7 @@ mod last_certificate;
 mod last_copy;
 mod lost_records;
 mod mirror;
+mod mixed_pair;
 mod open;
 mod pairing;
 mod recovery;
@@ -94,6 +95,12 @@ pub enum DiskError {
     /// The file or directory is intact, but does not belong under this name.
     #[error("{0} belongs elsewhere, to another ledger or to another version: move it away")]
     Misplaced(PathBuf),
+    /// A restore has made one of the directories anew, and the second has all that the first has (G19).
+    #[error(
+        "the directories are from before and after a restore, and {1} has every round and forced \
+         transaction of the other: move {0} away, whole"
+    )]
+    Superseded(PathBuf, PathBuf),
     /// Each directory is missing, is empty, or was made for another key (G21).
     #[error("{0} is not the directory that set-up made for this ledger's key, nor is its mirror")]
     NotSetUp(PathBuf),

@@ -215,38 +215,129 @@ async fn known_issue_no_restore_gets_past_old_headers_that_every_archive_has_los
     story.restore(&[archive]).await.map_err(|error| error.to_string()).unwrap();
 }
 
-#[tokio::test]
-#[should_panic(expected = "OutOfDate")]
-async fn known_issue_a_torn_backup_beyond_the_archive_takes_its_next_round() {
-    let mut story = Story::of(1).await;
-    let archive = story.archive("archive").await;
-    story.ledger.stop();
-    let mut torn = Snapshot::of(&story.ledger);
-    story.ledger.start().unwrap();
-    let next = story.ledger.close().await.round;
-    story.ledger.force(&story.ledger.transactions::<1>()[0]).await.unwrap();
-    story.ledger.stop();
-    let later = Snapshot::of(&story.ledger).0;
-    torn.0.extend(later.into_iter().filter(|(name, _)| name.ends_with("/forced")));
-    torn.put_back(&mut story.ledger);
-    story.restore(&[archive]).await.unwrap();
-    story.ledger.start().unwrap();
-    _ = call(&story.ledger, 0, seen(&next)).await;
-    story.ledger.stop();
+/// Puts `backup` back, but with the files `forced` as they are now.
+fn tear(mut backup: Snapshot, ledger: &mut TestLedger) {
+    ledger.stop();
+    let later = Snapshot::of(ledger).0;
+    backup.0.extend(later.into_iter().filter(|(name, _)| name.ends_with("/forced")));
+    backup.put_back(ledger);
 }
 
 #[tokio::test]
-#[should_panic(expected = "it blames the current directory")]
-async fn known_issue_a_copy_from_before_a_restore_does_not_displace_the_current_directory() {
+async fn a_torn_backup_beyond_the_archive_takes_its_next_round() {
     let mut story = Story::of(1).await;
     let archive = story.archive("archive").await;
     story.ledger.stop();
-    let old = Snapshot::of(&story.ledger);
+    let backup = Snapshot::of(&story.ledger);
+    story.ledger.start().unwrap();
+    story.inboxes.push(story.ledger.close().await);
+    story.ledger.force(&story.ledger.transactions::<1>()[0]).await.unwrap();
+    tear(backup, &mut story.ledger);
+    story.assert_restores(&[archive]).await;
+}
+
+/// The committee was silent, so only the run note has the rounds, and only the backup their transactions.
+#[tokio::test]
+async fn a_torn_backup_keeps_every_slot_in_its_round_with_or_without_an_archive() {
+    for (rounds, has_archive) in [(0, true), (2, true), (2, false)] {
+        let mut story = Story::of(1).await;
+        let archives = Vec::from_iter(has_archive.then_some(story.archive("archive").await));
+        story.ledger.stop();
+        let (backup, mut receipts) = (Snapshot::of(&story.ledger), Vec::new());
+        story.ledger.keeps_run_note = true;
+        story.ledger.start().unwrap();
+        for round in 0..=rounds {
+            for forced in story.ledger.transactions::<2>() {
+                receipts.push((story.ledger.force(&forced).await.unwrap(), forced));
+            }
+            if round < rounds {
+                story.inboxes.push(story.ledger.close().await);
+            }
+        }
+        tear(backup, &mut story.ledger);
+        assert_eq!(story.ledger.open().is_err(), rounds > 0);
+        story.restore(&archives).await.unwrap();
+        story.assert_restores(&archives).await;
+        let next = story.ledger.force(&story.ledger.transactions::<1>()[0]).await;
+        assert_eq!(next, Ok(Receipt(at(2 + rounds, 2))));
+        for (receipt, forced) in receipts {
+            assert_eq!(story.ledger.force(&forced).await, Ok(receipt));
+        }
+        assert!(story.ledger.copies("unplaced").iter().all(|it| !it.exists()));
+    }
+}
+
+#[tokio::test]
+async fn a_restore_without_an_archive_makes_no_directories_from_nothing() {
+    let mut story = Story::of(0).await;
     lose_directories(&mut story.ledger);
-    story.restore(&[archive]).await.unwrap();
-    old.put_back_only(&mut story.ledger, DIRS[0]);
-    let refusal = story.ledger.open().err().map(|it| it.to_string()).unwrap_or_default();
-    assert!(!refusal.contains("data-mirror/"), "it blames the current directory: {refusal}");
+    let error = story.restore(&[]).await.unwrap_err().to_string();
+    assert!(error.contains("not the directory that set-up made"), "{error}");
+}
+
+/// Follows the advice of a start that fails, which must be to move `dir` away.
+fn move_blamed_away(ledger: &mut TestLedger, dir: &str) {
+    let refusal = ledger.open().err().expect("it starts").to_string();
+    let advice = format!("move {} away", ledger.file(dir).display());
+    assert!(refusal.contains(&advice), "it blames the current directory: {refusal}");
+    fs::remove_dir_all(ledger.file(dir)).unwrap();
+    ledger.start().unwrap();
+}
+
+#[tokio::test]
+async fn a_copy_from_before_a_restore_does_not_displace_the_current_directory() {
+    for dir in DIRS {
+        let mut story = Story::of(1).await;
+        let archive = story.archive("archive").await;
+        story.ledger.stop();
+        let (old, [forced]) = (Snapshot::of(&story.ledger), story.ledger.transactions());
+        lose_directories(&mut story.ledger);
+        story.restore(&[archive]).await.unwrap();
+        // They have the same, but only the restored one knows that it must catch up.
+        old.put_back_only(&mut story.ledger, dir);
+        move_blamed_away(&mut story.ledger, dir);
+        assert_eq!(story.ledger.metric("catching_up").await, 1);
+        story.assert_catches_up().await;
+
+        story.ledger.force(&forced).await.unwrap();
+        for proven in [Receipt(at(2, 0)), SettledAhead(at(2, 0))] {
+            old.put_back_only(&mut story.ledger, dir);
+            move_blamed_away(&mut story.ledger, dir);
+            assert_eq!(story.ledger.inclusion(&forced).await, Ok(proven));
+            story.ledger.close().await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_directory_from_before_a_restore_is_not_blamed_if_only_it_has_a_slot() {
+    for dir in 0..2 {
+        let mut story = Story::of(1).await;
+        let (archive, [first, rival]) =
+            (story.archive("archive").await, story.ledger.transactions());
+        story.ledger.force(&first).await.unwrap();
+        story.ledger.stop();
+        let original = Snapshot::of(&story.ledger);
+        lose_directories(&mut story.ledger);
+        story.assert_restores(&[archive]).await;
+        story.ledger.stop();
+        let restored = Snapshot::of(&story.ledger);
+        original.put_back_only(&mut story.ledger, DIRS[dir]);
+        move_blamed_away(&mut story.ledger, DIRS[1 - dir]);
+        assert_eq!(story.ledger.inclusion(&first).await, Ok(Receipt(at(2, 0))));
+
+        for closes in [false, true] {
+            restored.put_back(&mut story.ledger);
+            story.ledger.start().unwrap();
+            match closes {
+                true => _ = story.ledger.close().await,
+                false => _ = story.ledger.force(&rival).await.unwrap(),
+            }
+            original.put_back_only(&mut story.ledger, DIRS[dir]);
+            let refusal = story.ledger.open().err().expect("it starts").to_string();
+            assert!(refusal.contains("have diverged"), "{refusal}");
+        }
+    }
 }
 
 #[tokio::test]
