@@ -37,10 +37,13 @@ async fn power_off(stage: &mut Stage) {
     }
 }
 
-/// Powers the ledger off, and puts a saved folder in the place of its own.
+/// Powers the ledger off, and puts a saved folder in the place of its own, as on a new machine.
 pub async fn restore(stage: &mut Stage, name: &str) {
     power_off(stage).await;
     put_back(stage, name);
+    for dir in [stage.cluster.layout().ledger_data(), stage.cluster.layout().ledger_mirror()] {
+        _ = fs::remove_file(dir.join("noted-on"));
+    }
 }
 
 fn put_back(stage: &Stage, name: &str) {

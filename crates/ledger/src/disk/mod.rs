@@ -10,6 +10,7 @@
 //! | `closing-proofs` | those of the posted epochs, once there is one, and is replaced | the other directory has it, and so do members and followers |
 //! | `repeats` | pruned positions that an unabsorbed round repeats, once there is one, and is replaced | the other directory has it |
 //! | `pairing` | which two stores the ledger last started with | the next start writes it again |
+//! | `noted-on` | on which machine, and with which stores, it last kept a run note | the next start writes it again |
 //! | `header-tree` | the Merkle tree of posted headers, in the first directory only | it is rebuilt from the headers |
 //!
 //! `docs/spec/ledger.md` has the argument that nothing acknowledged is lost. To audit it, read
@@ -29,6 +30,7 @@ mod last_copy;
 mod lost_records;
 mod mirror;
 mod mixed_pair;
+mod noted_on;
 mod open;
 mod pairing;
 mod recovery;
@@ -83,6 +85,9 @@ pub enum DiskError {
     /// A file cannot be read, written or synced.
     #[error("cannot use {0}: {1}")]
     Io(PathBuf, io::Error),
+    /// The run note cannot be opened, written or synced (G22j).
+    #[error("cannot keep the run note {0}: {1}")]
+    RunNote(PathBuf, io::Error),
     /// The store of batches cannot be opened.
     #[error(transparent)]
     Open(#[from] larkspur_store::OpenError),

@@ -19,7 +19,10 @@ const FILE_NAME: &str = "pairing";
 /// Whether neither directory has been replaced since the last start that succeeded.
 pub(super) fn is_unchanged(dirs: &Directories) -> Result<bool, DiskError> {
     let now = describe(dirs)?;
-    Ok(dirs.both().iter().all(|dir| fs::read(dir.join(FILE_NAME)).is_ok_and(|it| it == now)))
+    Ok(dirs
+        .both()
+        .iter()
+        .all(|dir| fs::read(dir.join(FILE_NAME)).is_ok_and(|it| it == now.as_bytes())))
 }
 
 /// Whether these are the directories that set-up made, at their first start after version 0.2.0. That
@@ -43,7 +46,7 @@ fn birth(found: &fs::Metadata) -> Option<Duration> {
 
 pub(super) fn save(dirs: &Directories) -> Result<(), DiskError> {
     let (now, paths) = (describe(dirs)?, dirs.both().map(|dir| dir.join(FILE_NAME)));
-    paths.iter().try_for_each(|path| durable::replace(path, &now).at(path))
+    paths.iter().try_for_each(|path| durable::replace(path, now.as_bytes()).at(path))
 }
 
 pub(super) fn forget(dir: &Path) -> Result<(), DiskError> {
@@ -51,7 +54,7 @@ pub(super) fn forget(dir: &Path) -> Result<(), DiskError> {
 }
 
 /// A line for each store: its inode, and its time of birth if the file system has one.
-fn describe(dirs: &Directories) -> Result<Vec<u8>, DiskError> {
+pub(super) fn describe(dirs: &Directories) -> Result<String, DiskError> {
     let mut lines = Vec::new();
     for path in dirs.both().map(|dir| dir.join(STORE)) {
         let found = fs::metadata(&path).at(&path)?;
@@ -59,5 +62,5 @@ fn describe(dirs: &Directories) -> Result<Vec<u8>, DiskError> {
     }
     // The directories may be swapped.
     lines.sort();
-    Ok(lines.concat().into())
+    Ok(lines.concat())
 }

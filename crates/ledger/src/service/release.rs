@@ -176,8 +176,8 @@ impl Release {
         }
     }
 
-    pub(super) fn set_noted(&self, noted: Option<Position>) {
-        self.change_limits(|limits| limits.noted = noted);
+    pub(super) fn set_noted(&self, noted: Position) {
+        self.change_limits(|limits| limits.noted = Some(noted));
     }
 
     fn change_limits(&self, change: impl FnOnce(&mut Limits)) {

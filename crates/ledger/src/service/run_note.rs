@@ -2,7 +2,7 @@
 //! outside both directories, so it is still current when they are old copies.
 //!
 //! No round and no receipt leaves before the note that covers it is synced. If the file cannot be used,
-//! the ledger goes on without it. A note that is old asks for less.
+//! the ledger stops. A note that is old asks for less.
 
 mod file;
 
@@ -26,8 +26,9 @@ use self::file::kept_of;
 use super::{
     Ledger, Service, ServiceError,
     clock::Reading,
-    writer::{PassedDrafts, Tip},
+    writer::{Command, PassedDrafts, Tip},
 };
+use crate::disk::DiskError;
 
 const PERIOD: Duration = Duration::from_millis(100);
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
@@ -105,12 +106,14 @@ impl Service {
             Ok(file) => file,
             Err(TryLockError::WouldBlock) => return Err(ServiceError::RunsTwice(path.into())),
             Err(TryLockError::Error(error)) => {
-                tracing::error!(%error, file = %path.display(), "going on without a run note");
-                return Ok(self);
+                return Err(DiskError::RunNote(path.into(), error).into());
             }
         };
         let (ledger, mut note) = (&self.ledger, file.note());
         let written = ledger.tip.borrow().written;
+        if note.released == Position::default() && ledger.disowned_through == Round(0) {
+            self.writer.catch_up_if_note_is_lost()?;
+        }
         if ledger.is_rival_note(&file, &note, self.writer.open_slots()) {
             tracing::warn!(file = %path.display(), "the run note is of another history");
             note = Note::default();
@@ -131,7 +134,7 @@ impl Service {
         if !self.writer.resume(&note, lacking.collect())? {
             ledger.witnesses.resume(&note);
         }
-        ledger.release.set_noted(Some(note.released));
+        ledger.release.set_noted(note.released);
         self.run_note = Some((file, note));
         Ok(self)
     }
@@ -158,7 +161,7 @@ impl Ledger {
         self.id_at(Position { offset: end.offset.checked_sub(1)?, ..end }).ok()
     }
 
-    /// Notes each release, the wait and the time. It never ends.
+    /// Notes each release, the wait and the time. It never ends, and stops the writer if it fails.
     pub(super) async fn keep_run_note(self: &Arc<Self>, mut kept: Option<(NoteFile, Note)>) {
         let (boot, at_start) = (boot(), self.tip.borrow().clone());
         while let Some((mut file, mut note)) = kept {
@@ -170,18 +173,17 @@ impl Ledger {
             }
             let (ledger, released) = (self.clone(), note.released);
             let save = move || match ledger.save_note(&mut file, &mut note, noted) {
-                Ok(()) => Some((file, note)),
-                Err(error) => {
-                    tracing::error!(%error, file = %file.path.display(), "going on without a run note");
-                    // What it holds would vouch for a directory that is about to be old.
-                    if !file.is_gone() {
-                        _ = fs::remove_file(&file.path);
-                    }
-                    None
-                }
+                Ok(()) => Ok((file, note)),
+                Err(error) => Err(DiskError::RunNote(file.path, error)),
             };
-            kept = spawn_blocking(save).await.expect("saving does not panic");
-            self.release.set_noted(kept.is_some().then_some(released));
+            match spawn_blocking(save).await.expect("saving does not panic") {
+                Ok(saved) => kept = Some(saved),
+                Err(error) => {
+                    _ = self.commands.send(Command::Fail(error.into())).await;
+                    break;
+                }
+            }
+            self.release.set_noted(released);
             let is_due = async {
                 self.release.until_allowed_beyond(released).await;
                 self.tip_when(|tip| tip.written > released).await

@@ -2,7 +2,7 @@
 
 use std::{fs, time::Duration};
 
-use larkspur_proof::{Parameters, Round, codec::Codec};
+use larkspur_proof::{Inbox, Parameters, Round, codec::Codec};
 use tokio::time::{sleep, timeout};
 
 use crate::{
@@ -139,7 +139,7 @@ async fn with_its_run_note_an_old_copy_signs_a_round_without_slots_twice() {
 }
 
 #[tokio::test]
-async fn a_note_that_is_damaged_or_a_link_stops_nothing_and_no_link_is_followed() {
+async fn a_damaged_note_stops_nothing_and_a_link_stops_the_start_and_is_not_followed() {
     let mut ledger = noting();
     let [note, other] = ["run-note", "other"].map(|name| ledger.file(name));
     ledger.stop();
@@ -149,9 +149,86 @@ async fn a_note_that_is_damaged_or_a_link_stops_nothing_and_no_link_is_followed(
     ledger.stop();
     fs::remove_file(&note).and_then(|()| fs::write(&other, "kept")).unwrap();
     std::os::unix::fs::symlink(&other, note).unwrap();
-    ledger.start().unwrap();
-    ledger.close().await;
+    let refusal = ledger.open().err().expect("it starts without a note").to_string();
+    assert!(refusal.contains("cannot keep the run note"), "{refusal}");
     assert_eq!(fs::read(other).unwrap(), b"kept");
+}
+
+#[tokio::test]
+async fn a_ledger_that_can_no_longer_keep_its_note_stops_and_releases_nothing() {
+    let mut ledger = noting();
+    std::os::unix::fs::symlink("nowhere", ledger.file("link")).unwrap();
+    fs::rename(ledger.file("link"), ledger.file("run-note")).unwrap();
+    // The port stays open, so a call that comes after the end is never answered.
+    let answer = timeout(3 * A_WHILE, ledger.force(&ledger.transactions::<1>()[0])).await;
+    assert!(!matches!(answer, Ok(Ok(_))), "it signs without a note");
+    let failure = ledger.failure().await.to_string();
+    assert!(failure.contains("cannot keep the run note"), "{failure}");
+}
+
+/// A stopped ledger that has closed two rounds, a copy from between them, and the second.
+async fn with_an_old_copy() -> (TestLedger, Snapshot, Inbox) {
+    let mut ledger = noting();
+    ledger.close().await;
+    ledger.stop();
+    let old = Snapshot::of(&ledger);
+    ledger.start().unwrap();
+    let second = ledger.close().await;
+    ledger.stop();
+    (ledger, old, second)
+}
+
+#[tokio::test]
+#[cfg(target_os = "linux")]
+async fn copies_whose_note_is_lost_on_the_same_machine_wait_for_a_quorum() {
+    for is_deleted in [true, false] {
+        let (mut ledger, old, second) = with_an_old_copy().await;
+        let note = ledger.file("run-note");
+        let lose = || if is_deleted { fs::remove_file(&note) } else { fs::write(&note, [1; 600]) };
+        lose().unwrap();
+        old.put_back(&mut ledger);
+        for _ in 0..2 {
+            ledger.restart();
+            let answer = timeout(A_WHILE, ledger.force(&ledger.transactions::<1>()[0])).await;
+            assert!(answer.is_err(), "it gives a slot in a round that has closed");
+        }
+        call(&ledger, 0, seen(&second.round)).await.unwrap();
+        call_as_a_quorum(&ledger).await;
+        assert_eq!(ledger.force(&ledger.transactions::<1>()[0]).await, Ok(Receipt(at(3, 0))));
+
+        // They are the current directories now, and need nobody.
+        ledger.stop();
+        lose().unwrap();
+        ledger.start().unwrap();
+        assert_eq!(ledger.force(&ledger.transactions::<1>()[0]).await, Ok(Receipt(at(3, 1))));
+    }
+}
+
+#[tokio::test]
+async fn copies_without_a_note_go_on_if_the_operator_says_so_or_the_machine_is_new() {
+    for is_new_machine in [false, true] {
+        let (mut ledger, ..) = with_an_old_copy().await;
+        fs::remove_file(ledger.file("run-note")).unwrap();
+        Snapshot::of(&ledger).put_back(&mut ledger);
+        match is_new_machine {
+            true => _ = ledger.copies("noted-on").map(|it| fs::write(it, "machine 0\n").unwrap()),
+            false => ledger.disowned_through = Round(1),
+        }
+        ledger.start().unwrap();
+        assert_eq!(ledger.force(&ledger.transactions::<1>()[0]).await, Ok(Receipt(at(3, 0))));
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "it gives a slot in a round that has closed")]
+async fn known_issue_old_files_in_the_same_directories_sign_again_if_the_note_is_lost() {
+    let (mut ledger, old, _) = with_an_old_copy().await;
+    fs::remove_file(ledger.file("run-note")).unwrap();
+    Snapshot::of(&ledger).0.keys().for_each(|name| fs::remove_file(ledger.file(name)).unwrap());
+    DIRS.iter().for_each(|dir| old.write_into(&ledger, dir));
+    ledger.start().unwrap();
+    let answer = ledger.force(&ledger.transactions::<1>()[0]).await;
+    assert_ne!(answer, Ok(Receipt(at(2, 0))), "it gives a slot in a round that has closed");
 }
 
 #[tokio::test]

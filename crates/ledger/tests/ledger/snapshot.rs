@@ -63,6 +63,11 @@ impl Snapshot {
         ledger.stop();
         _ = fs::remove_dir_all(ledger.file(dir));
         fs::create_dir_all(ledger.file(dir).join("batches")).unwrap();
+        self.write_into(ledger, dir);
+    }
+
+    /// Writes the files of one of [`DIRS`] into the folders that are there.
+    pub fn write_into(&self, ledger: &TestLedger, dir: &str) {
         for (name, contents) in self.0.iter().filter(|(name, _)| Path::new(name).starts_with(dir)) {
             let mut file = File::create(ledger.file(name)).unwrap();
             file.write_all(&contents.bytes).unwrap();

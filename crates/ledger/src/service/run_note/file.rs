@@ -12,7 +12,10 @@ use std::{
 use bytes::Bytes;
 use larkspur_proof::{FinalRound, Round, codec::Codec};
 use larkspur_store::{durable::sync_name, is_in_place};
-use rustix::{fs::OFlags, process::geteuid};
+use rustix::{
+    fs::{FallocateFlags, OFlags, fallocate},
+    process::geteuid,
+};
 
 use super::Note;
 
@@ -45,14 +48,19 @@ impl NoteFile {
             if !found.is_file() || found.uid() != geteuid().as_raw() || found.nlink() != 1 {
                 return Err(io::Error::other("it is not a plain file of this user"));
             }
+            // A note that cannot be read must not pass for a new one.
+            file.read_at(&mut [0; SECTOR_BYTES], 0)?;
             // The last run may have been killed between a write and its sync.
             file.sync_data().and_then(|()| sync_name(path)).map(|()| file)
         };
         let file = open().map_err(TryLockError::Error)?;
-        file.try_lock().map(|()| Self { file, path: path.into() })
+        file.try_lock()?;
+        // So a disk that fills later does not stop the ledger. Not every file system can promise that.
+        _ = fallocate(&file, FallocateFlags::empty(), 0, (1 + KEPT_ROUNDS) * SECTOR_BYTES as u64);
+        Ok(Self { file, path: path.into() })
     }
 
-    pub(super) fn is_gone(&self) -> bool {
+    fn is_gone(&self) -> bool {
         is_in_place(&self.file, &self.path, 0).is_ok_and(|it| !it)
     }
 

@@ -150,6 +150,17 @@ impl Writer {
         true
     }
 
+    /// For a start that finds no note. Copies of both directories should have found one, if this is the
+    /// machine that they come from. They are then taken for old ones, until members have been heard (G22j).
+    pub(in crate::service) fn catch_up_if_note_is_lost(&mut self) -> Result<(), DiskError> {
+        if self.disk.is_copy_of_noted()? {
+            tracing::error!("both directories are copies, and the run note is lost: catching up");
+            self.disk.is_provisional = false;
+            self.catch_up.get_or_insert_default();
+        }
+        Ok(())
+    }
+
     /// Whether `shown` is beyond all that the directories have. If so, they must catch up with it.
     pub(super) fn lacks(&mut self, shown: Seen) -> Result<bool, DiskError> {
         let (has, signed) = (self.state.next_slot(), shown.next_slot());
