@@ -37,7 +37,7 @@ mod tls;
 use std::{io, net::SocketAddr, pin::pin, sync::Arc, thread, time::Duration};
 
 use axum::Router;
-use larkspur_proof::Committees;
+use larkspur_proof::{Committee, Committees};
 use tokio::{
     net::TcpListener,
     runtime,
@@ -102,8 +102,15 @@ pub struct Options {
 pub struct Reserved {
     /// Only the newest one's tokens are accepted.
     pub committees: tokio::sync::watch::Receiver<Arc<Committees>>,
-    /// For all members together.
-    pub limits: Limits,
+    /// For all members of a committee together. The reserve grows to fit the newest.
+    pub limits: fn(&Committee) -> Limits,
+}
+
+impl Reserved {
+    /// The limits for the newest committee.
+    pub fn current(&self) -> Limits {
+        (self.limits)(self.committees.borrow().newest())
+    }
 }
 
 impl Default for Options {
@@ -124,7 +131,7 @@ impl Default for Options {
 impl Options {
     /// Every connection that can have a lease. One that has lost its lease ends when it is next polled.
     fn max_sessions(&self) -> usize {
-        let reserved = self.members.as_ref().map_or(0, |it| it.limits.connections);
+        let reserved = self.members.as_ref().map_or(0, |it| it.current().connections);
         self.limits.connections.saturating_add(reserved + OVERFLOW_CONNECTIONS)
     }
 
@@ -156,7 +163,7 @@ impl Server {
     fn with_pools(public: Pools, options: Options) -> Self {
         Self(Arc::new(Shared {
             public,
-            members: options.members.as_ref().map(|reserved| Pools::new(reserved.limits, false)),
+            members: options.members.as_ref().map(|it| Pools::new(it.current(), false)),
             overflow: Pool::transient(OVERFLOW_CONNECTIONS),
             stopping: CancellationToken::new(),
             options,
@@ -194,6 +201,7 @@ impl Server {
         let tls = self.0.options.tls.clone();
         let _expiry = tls.map(|tls| AbortOnDropHandle::new(tokio::spawn(tls.watch_expiry())));
         loop {
+            tasks.grow_to(self.0.options.max_sessions());
             tokio::select! {
                 () = &mut stop => break,
                 Some(_) = tasks.join_next() => {}

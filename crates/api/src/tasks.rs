@@ -16,6 +16,11 @@ impl<T: Send + 'static> Tasks<T> {
         Self { set: JoinSet::new(), limit }
     }
 
+    /// Raises the limit, unless it is that high already.
+    pub fn grow_to(&mut self, limit: usize) {
+        self.limit = self.limit.max(limit);
+    }
+
     /// How many more may start.
     pub fn room(&self) -> usize {
         self.limit - self.set.len()

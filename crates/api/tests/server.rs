@@ -139,7 +139,7 @@ async fn a_connection_beyond_the_limit_is_told_so_and_disturbs_no_other() {
 async fn a_member_is_admitted_when_the_public_holds_every_connection() {
     let committee = Fixture::new(4).committee;
     let committees = tokio::sync::watch::channel(std::sync::Arc::new(committee.clone().into())).1;
-    let members = Some(Reserved { committees, limits: TWO_CONNECTIONS });
+    let members = Some(Reserved { committees, limits: |_| TWO_CONNECTIONS });
     let options = Options { limits: TWO_CONNECTIONS, members, ..Options::default() };
     let (server, address) = start(health_and_reflection(SERVICE, || true), options).await;
     let public = [connect(&address, 2), connect(&address, 3)];
@@ -159,6 +159,33 @@ async fn a_member_is_admitted_when_the_public_holds_every_connection() {
     assert_eq!(check(&connect(&address, 6), token(0, 0)).await, Err(Code::Overloaded));
     assert_eq!(check(&connect(&address, 7), token(1, 1)).await, Ok(()));
     assert_eq!(server.usage().connections, 2);
+}
+
+#[tokio::test]
+async fn the_reserve_of_a_running_server_grows_with_the_committee() {
+    use larkspur_proof::{ClosingProof, Committee, Committees};
+
+    let first = Fixture::new(4);
+    let mut known = Committees::from(first.committee.clone());
+    let (newest, committees) = tokio::sync::watch::channel(Arc::new(known.clone()));
+    let limits = |it: &Committee| Limits::for_connections(it.size());
+    let options = Options { members: Some(Reserved { committees, limits }), ..Options::default() };
+    let (_server, address) = start(health_and_reflection(SERVICE, || true), options).await;
+    let mut open = Vec::new();
+    let mut assert_admits = async |count, committee: &Committee| {
+        let key = SecretKey::from_seed(&Fixture::seed(0));
+        let token = || Some(member_token::sign(committee, MemberId(0), &key));
+        while open.len() < count {
+            open.push(connect(&address, 2));
+            assert_eq!(check(open.last().unwrap(), token()).await, Ok(()));
+        }
+        assert_eq!(check(&connect(&address, 2), token()).await, Err(Code::Overloaded));
+    };
+    assert_admits(4, &first.committee).await;
+    let closing = first.log().close(1, &first.successor(0..7, |_| ()));
+    known.learn(&ClosingProof::of(&closing).unwrap()).unwrap();
+    newest.send_replace(Arc::new(known.clone()));
+    assert_admits(7, known.newest()).await;
 }
 
 #[tokio::test]

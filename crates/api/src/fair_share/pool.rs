@@ -110,6 +110,18 @@ impl Pool {
         Self(Arc::new(Mutex::new(State { capacity, rank_step: -1, ..State::default() })))
     }
 
+    /// Raises the capacity, unless it is that high already.
+    pub fn grow_to(&self, capacity: usize) {
+        let mut state = self.0.lock();
+        state.capacity = state.capacity.max(capacity);
+    }
+
+    /// How much more can be leased before anyone gives way.
+    pub fn room(&self) -> usize {
+        let state = self.0.lock();
+        state.capacity.saturating_sub(state.used)
+    }
+
     /// How much is leased.
     pub fn used(&self) -> usize {
         self.0.lock().used

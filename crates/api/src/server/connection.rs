@@ -4,7 +4,10 @@ use std::{
     collections::HashMap,
     fmt,
     net::SocketAddr,
-    sync::{Arc, Weak},
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
 };
 
 use bytes::Bytes;
@@ -61,8 +64,9 @@ impl Limits {
 pub(super) struct Pools {
     pub(super) connections: Pool,
     pub(super) buffers: Pool,
-    buffered_bytes: usize,
     threads: Arc<Semaphore>,
+    /// How many permits `threads` has, taken or not.
+    thread_count: AtomicUsize,
     party_threads: usize,
     idle_gives_way: bool,
     shares: Mutex<HashMap<Party, Weak<Share>>>,
@@ -92,13 +96,21 @@ impl Pools {
     ) -> Self {
         Self {
             idle_gives_way,
-            buffered_bytes,
+            thread_count: threads.into(),
             connections: Pool::new(connections),
             buffers: Pool::new(buffered_bytes),
             threads: Arc::new(Semaphore::new(threads)),
             party_threads: (threads / 2).clamp(1, MAX_PARTY_THREADS),
             shares: Mutex::default(),
         }
+    }
+
+    /// Raises each limit that is lower. None shrinks, as that would end calls in progress.
+    pub(super) fn grow_to(&self, Limits { connections, buffered_bytes, threads }: Limits) {
+        self.connections.grow_to(connections);
+        self.buffers.grow_to(buffered_bytes);
+        let before = self.thread_count.fetch_max(threads, Relaxed);
+        self.threads.add_permits(threads.saturating_sub(before));
     }
 
     /// Dead entries are swept out whenever the map would otherwise grow.
@@ -118,7 +130,7 @@ impl Pools {
 
     /// Whether the memory has no room for one more connection.
     pub(super) fn is_out_of_memory(&self) -> bool {
-        self.buffers.used() + CONNECTION_BYTES > self.buffered_bytes
+        self.buffers.room() < CONNECTION_BYTES
     }
 
     /// Admits a connection for `party`. Losing either lease closes it.

@@ -238,9 +238,9 @@ impl Service {
         self
     }
 
-    /// The most connections that it keeps open, from the public and from members.
+    /// The most connections that it keeps open, from the public and from the present committee.
     pub fn max_connections(&self) -> usize {
-        let reserved = self.options.members.as_ref().map_or(0, |it| it.limits.connections);
+        let reserved = self.options.members.as_ref().map_or(0, |it| it.current().connections);
         self.options.limits.connections + reserved
     }
 
