@@ -8,7 +8,7 @@ use larkspur_api::uptime::Uptime;
 use crate::{Forced, LedgerState, Rejection};
 
 /// A smaller jump is believed at once. If it is wrong, it costs forcing a sixth of a usual lifetime.
-const MAX_JUMP: Duration = Duration::from_secs(10);
+pub(super) const MAX_JUMP: Duration = Duration::from_secs(10);
 /// At a start, a jump is most often the time that the ledger was down, so a smaller one raises no alarm.
 /// It is less than the hour by which a clock that is set to local time errs.
 const USUAL_OUTAGE: Duration = Duration::from_secs(30 * 60);
@@ -63,7 +63,7 @@ pub(super) struct Clock {
 }
 
 struct Doubt {
-    /// Since when the jump has lasted with no batch to contradict it, moved on by every pause.
+    /// Since when the jump has lasted with no batch or quorum to contradict it, moved on by every pause.
     since: Uptime,
     origin: Origin,
     has_lasted: bool,
@@ -136,6 +136,14 @@ impl Clock {
             && Duration::from_millis(lead_ms) > MAX_JUMP
         {
             doubt.origin = Origin::Members;
+        }
+    }
+
+    /// A quorum still told the time from before the jump `at` that moment. That holds the jump off as a
+    /// batch does, also while none can be posted, and so gives a quorum no power that it lacked.
+    pub(super) fn hear_quorum_behind(&mut self, at: Uptime) {
+        if let Some(doubt) = self.doubt.as_mut().filter(|it| it.origin == Origin::Jump) {
+            doubt.since = doubt.since.max(at);
         }
     }
 

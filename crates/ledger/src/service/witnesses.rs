@@ -18,6 +18,7 @@ use tokio::{
 
 use super::{
     LONGEST_CATCH_UP_WAIT, Ledger,
+    clock::Reading,
     rollback::Shown,
     run_note::Note,
     writer::{Command, Turnout},
@@ -325,7 +326,7 @@ impl Ledger {
     /// Members' tokens tell the time (G25), however wrong the clock is.
     pub(super) async fn compare_clocks(&self, committee: &Committee, caller: Caller) {
         let Caller::Member { member, time_ms, .. } = caller else { return };
-        self.member_clocks.note(committee, member, time_ms);
+        self.member_clocks.note(committee, member, Reading { wall_ms: time_ms, ..Reading::now() });
         if self.witnesses.is_starting() {
             _ = self.commands.send(Command::CompareClocks).await;
         }
