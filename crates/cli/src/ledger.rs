@@ -1,3 +1,5 @@
+mod run_note;
+
 use std::{
     fs,
     net::SocketAddr,
@@ -10,7 +12,7 @@ use anyhow::Context;
 use larkspur_api::server::Tls;
 use larkspur_archive::Access;
 use larkspur_ledger::{Config, Directories, DiskError, Pruning, Restored, Service, ServiceError};
-use larkspur_proof::{Domain, NetworkId, Round, SecretKey};
+use larkspur_proof::Round;
 
 use crate::{
     archive,
@@ -26,7 +28,6 @@ use crate::{
 const SIGNING_DELAY: Duration = Duration::from_secs(300);
 /// A week, as only a transaction that expired within it can be proved dead.
 const RETENTION_SECONDS: u64 = 7 * 86_400;
-const RUN_NOTE: Domain = Domain::new("larkspur/run-note/v1");
 const MIN_FREE_DISK_MIB: u32 = 512;
 const WRONG_DIRECTORY: &str = "start the ledger on the directory that it last used: on any other it \
     would contradict what it has signed. See \"The wrong directory\" in docs/operate/ledger.md";
@@ -91,8 +92,8 @@ struct Restore {
     #[arg(long, value_name = "DIR")]
     mirror: PathBuf,
     /// A directory, or s3://BUCKET/PREFIX with keys in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY.
-    /// Repeat it to name more
-    #[arg(long, value_name = "URL", required = true)]
+    /// Repeat it to name more. Only a backup can be restored without one
+    #[arg(long, value_name = "URL")]
     archive: Vec<String>,
     /// How many of the archives must have a batch before it is pruned. Without this, a backup is not pruned at all
     #[arg(long, value_name = "N")]
@@ -201,7 +202,8 @@ async fn restore(args: Restore, output: Output) -> Result {
             round.next()
         );
     }
-    text += " Start the ledger with --archive while the members run.";
+    let flag = if archives.is_empty() { "" } else { " with --archive" };
+    text += &format!(" Start the ledger{flag} while the members run.");
     let json = serde_json::json!({ "height": height.0, "round": round.0, "archive_height": archive_height.0 });
     output.print(&json, text)
 }
@@ -228,7 +230,7 @@ async fn serve(committee: &CommitteeArg, args: Serve, environment: Environment) 
     let archives = args.archive.iter().map(open).collect::<Result<_>>()?;
     let pruning =
         Pruning { copies: args.archive_copies, retention_seconds: args.retention_seconds };
-    let run_note = environment.note_dir.join(note_name(&key, committee.network()));
+    let run_note = run_note::path(&environment.note_dir, &key, committee.network())?;
     let service = Service::open(Config {
         committee,
         key,
@@ -261,14 +263,6 @@ async fn serve(committee: &CommitteeArg, args: Serve, environment: Environment) 
     served.map_err(|error| advised(error, "repair the disk, and start the ledger again"))
 }
 
-/// All copies of a ledger that one user runs share a note. Nobody without the key can guess its name,
-/// and take that first.
-fn note_name(key: &SecretKey, network: NetworkId) -> String {
-    let user = rustix::process::geteuid().as_raw().to_be_bytes();
-    let secret = key.sign(RUN_NOTE, &[&network.0[..], &user].concat());
-    format!("larkspur-ledger-{}-{}", key.public(), RUN_NOTE.hash(&secret.0))
-}
-
 /// Abandoned copies (G22c): the round that the operator has chosen, if the file exists.
 fn read_disowned(path: &Path) -> Result<Option<Round>> {
     let read = || -> anyhow::Result<Option<Round>> {
@@ -298,11 +292,15 @@ fn advised(error: ServiceError, otherwise: &'static str) -> Failure {
         ServiceError::Disk(DiskError::OldFormat(_) | DiskError::Version(..)) => {
             "run the version that made this directory"
         }
+        ServiceError::Disk(DiskError::RunNote(..)) => {
+            "repair that place, or move the note to a folder that the ledger may write to, and name \
+             that with --note-dir"
+        }
         ServiceError::RunsTwice(_) => "stop that one first",
         ServiceError::SurplusSlots(_) => {
             "if they were copied while the ledger ran, start on the current ones, or run \
-             `larkspur ledger restore` with an archive that has that round; if the note is of an \
-             abandoned copy, use --disown-once"
+             `larkspur ledger restore` on them; only if the note is of an abandoned copy, use \
+             --disown-once. See \"The directories\" in docs/operate/ledger.md"
         }
         ServiceError::NotDisowned(_) => {
             "start on the directory that has that round, or give --disown-once its number"
