@@ -75,6 +75,9 @@ impl Member for Scripted {
         let (Some(From::Height(from)), false) = (from, self.script.borrow().withholds) else {
             return Err(Code::Stalled.into());
         };
+        if from as usize <= self.script.borrow().pruned {
+            return Err(Code::Pruned.into());
+        }
         let next = move |(mut script, index): (watch::Receiver<Script>, usize)| async move {
             let has_it = script.wait_for(|script| index < script.chain.len()).await.ok()?;
             let item = Some(match &has_it.chain[index] {
