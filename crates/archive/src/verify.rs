@@ -102,10 +102,8 @@ impl Archive {
             check.fault(Fault::Missing.of(Object::Headers(next)));
         }
         // Rounds may lag, but only a head that reaches `to` tells that from a copy that was cut short.
-        let may_be_cut = to > Some(head_height) && check.report.faults == 0;
-        let absorbed = check.report.last.as_ref().filter(|_| may_be_cut).map(Header::round);
-        if let Some(round) = check.unwritten.filter(|&it| Some(it) <= absorbed) {
-            check.fault(Fault::Missing.of(Object::Round(round)));
+        if to > Some(head_height) {
+            check.require_absorbed_rounds();
         }
         Ok(check.report)
     }
@@ -184,6 +182,16 @@ impl<'a, F: FnMut(&Error)> Check<'a, F> {
             end = last.unwrap_or(end);
         }
         Ok((head.max(Height(end.0.saturating_sub(Chunk::WRITTEN_AT_ONCE * Chunk::LEN))), end))
+    }
+
+    /// Reports each round beyond the archive's last that the batches absorb.
+    fn require_absorbed_rounds(&mut self) {
+        let absorbed = self.report.last.as_ref().map_or(Round(0), Header::round);
+        let read = self.report.last_round.as_ref().map_or(Round(0), |it| it.header.round);
+        let first = self.unwritten.unwrap_or(self.last_round.max(read).next());
+        for round in (first.0..=absorbed.0).map(Round) {
+            self.fault(Fault::Missing.of(Object::Round(round)));
+        }
     }
 
     fn fault(&mut self, error: Error) {

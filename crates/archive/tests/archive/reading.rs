@@ -106,7 +106,9 @@ async fn certified_chunks_of_two_forks_do_not_pass_for_one_log() {
     let (theirs, ours) = (common.fork().grown_to(128), common.grown_to(128));
     let stage = Stage::with(&Chain::of(96)).await;
     stage.archive.write_chunk(&theirs.chunk(3)).await.unwrap();
-    assert_eq!(stage.verify(1, Some(128)).await.1, [(Object::Headers(Chunk(3)), "foreign")]);
+    let [fifth, sixth] = [5, 6].map(|it| (Object::Round(Round(it)), "missing"));
+    let faults = [(Object::Headers(Chunk(3)), "foreign"), fifth, sixth];
+    assert_eq!(stage.verify(1, Some(128)).await.1, faults);
 
     let stage = Stage::with(&ours).await;
     let head =
@@ -173,6 +175,20 @@ async fn an_old_head_hides_neither_a_later_loss_nor_a_cut() {
 }
 
 #[tokio::test]
+async fn a_cut_copys_missing_rounds_are_all_listed_beside_any_other_fault() {
+    let stage = Stage::with(&Chain::of(96)).await;
+    let lost = [Object::Head, Object::Round(Round(3)), Object::Round(Round(4))];
+    for object in lost {
+        stage.store.poke(object, None).await;
+    }
+    let mut expected = Vec::from(lost.map(|object| (object, "missing")));
+    assert_eq!(stage.verify(1, Some(96)).await.1, expected);
+    stage.store.poke(Object::Round(Round(2)), Some("rotten".into())).await;
+    expected.insert(1, (Object::Round(Round(2)), "damaged"));
+    assert_eq!(stage.verify(1, Some(96)).await.1, expected);
+}
+
+#[tokio::test]
 async fn a_gap_among_the_chunks_that_are_being_written_is_no_fault() {
     let stage = Stage::with(&Chain::of(32)).await;
     stage.archive.write_chunk(&Chain::of(160).chunk(4)).await.unwrap();
@@ -207,9 +223,11 @@ async fn an_old_head_hides_no_missing_round_of_a_given_range() {
     let stage = Stage::with(&Chain::of(256)).await;
     let old = Stage::with(&Chain::of(32)).await.store.peek(Object::Head).await;
     stage.store.poke(Object::Head, old).await;
+    let mut missing = Vec::new();
     for cut in (9..=12).rev().map(|it| Object::Round(Round(it))) {
         stage.store.poke(cut, None).await;
-        assert_eq!(stage.verify(1, Some(256)).await.1, [(cut, "missing")]);
+        missing.insert(0, (cut, "missing"));
+        assert_eq!(stage.verify(1, Some(256)).await.1, missing);
     }
     assert_eq!(stage.verify(1, Some(180)).await.1, []);
     let settling = Object::Round(Round(5));
