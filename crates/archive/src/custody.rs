@@ -16,6 +16,8 @@ use crate::{Archive, Archives, Chunk, read::CHUNKS_AHEAD};
 /// How many chunks are checked at once, without their data.
 const CHECKS_AT_ONCE: usize = 32;
 const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(10);
+/// With the stand-in, which has every batch too, a member's vote waits less for an archive that hangs.
+const STAND_IN_ARCHIVE_TIMEOUT: Duration = Duration::from_secs(3);
 const MEMBER_TIMEOUT: Duration = Duration::from_secs(2);
 /// Between two looks for a chunk that a leaver waits for.
 const PAUSE: Duration = Duration::from_secs(1);
@@ -27,40 +29,39 @@ const WARNING_INTERVAL: Duration = Duration::from_secs(60);
 pub struct Custody {
     archives: Archives,
     copies: usize,
+    has_stand_in: bool,
     kept: Kept,
     warned: Instant,
 }
 
 impl Custody {
-    /// On Ethereum, a batch is kept once `copies` of `archives` have it.
+    /// How many chunks are checked one by one, before it looks for a shorter way to the archives' end.
+    pub const CHUNKS_A_WALK: u64 = 64;
+
+    /// A follower's. On Ethereum, a batch is kept once `copies` of `archives` have it.
     pub fn new(committee: &Committee, archives: Archives, copies: usize) -> Self {
-        Self { archives, copies, kept: Kept::at_start(committee), warned: Instant::now() }
+        let kept = Kept::at_start(committee);
+        Self { archives, copies, has_stand_in: kept == Kept::Settled, kept, warned: Instant::now() }
+    }
+
+    /// A member that has archives goes by them with the stand-in too, which is restored from them.
+    pub fn of_member(committee: &Committee, archives: Archives, copies: usize) -> Self {
+        let new = Self::new(committee, archives, copies);
+        Self { kept: if new.archives.is_empty() { new.kept } else { Kept::Unknown }, ..new }
+    }
+
+    /// What the last check found, or what is known without one.
+    pub fn kept(&self) -> Kept {
+        self.kept
     }
 
     /// Asks the other members of `committee` where their logs begin, and follows the archives from
-    /// there to the first chunk that they lack. With the stand-in, it asks nobody.
+    /// there to the first chunk that they lack. If all that is settled is kept, it asks nobody.
     pub async fn check(&mut self, committee: &Committee, me: Option<MemberId>) -> Kept {
-        let before = match self.kept {
-            Kept::Settled => return Kept::Settled,
-            Kept::Unknown => None,
-            Kept::UpTo(height) => Some(height),
-        };
-        let mut last = before.max(let_go_by_members(committee, me).await);
-        let first = Chunk::of(last.unwrap_or_default().next());
-        let this = &*self;
-        let check = |chunk: Chunk| async move {
-            timeout(ARCHIVE_TIMEOUT, this.is_archived(chunk.first(), false))
-                .await
-                .ok()?
-                .then_some(chunk)
-        };
-        // One chunk alone at first, as most checks find nothing new.
-        let later = stream::iter(first.next().0..).map(Chunk).map(check).buffered(CHECKS_AT_ONCE);
-        let mut chunks = stream::once(check(first)).chain(later).boxed();
-        while let Some(Some(chunk)) = chunks.next().await {
-            last = Some(chunk.last());
+        if self.kept == Kept::Settled {
+            return Kept::Settled;
         }
-        drop(chunks);
+        let last = self.last_kept(|| self.let_go_by_members(committee, me)).await;
         if last.is_none() && is_warning_due(&mut self.warned) {
             tracing::warn!(
                 "cannot tell which batches are archived, so none is skipped or pruned: no archive \
@@ -69,6 +70,76 @@ impl Custody {
         }
         self.kept = last.map_or(Kept::Unknown, Kept::UpTo);
         self.kept
+    }
+
+    /// The last batch that is kept, if that can be told. `ask_members` gives the last that they have let go.
+    pub async fn last_kept<F: Future<Output = Option<Height>>>(
+        &self,
+        mut ask_members: impl FnMut() -> F,
+    ) -> Option<Height> {
+        let mut last = if let Kept::UpTo(height) = self.kept { Some(height) } else { None };
+        let (mut let_go, mut may_go_by_heads) = (None, self.has_stand_in);
+        loop {
+            if let_go.is_none() {
+                let_go = ask_members().await;
+                last = last.max(let_go);
+            }
+            if self.walk(&mut last).await {
+                return last;
+            }
+            // The stand-in checks every chunk itself before it prunes.
+            if std::mem::take(&mut may_go_by_heads) {
+                last = last.max(self.last_by_heads().await);
+            }
+        }
+    }
+
+    /// Moves `last` over the next chunks that are archived. Returns whether it has met one that is not.
+    async fn walk(&self, last: &mut Option<Height>) -> bool {
+        let first = Chunk::of(last.unwrap_or_default().next());
+        let check = |chunk: Chunk| async move {
+            let is_archived = timeout(self.patience(), self.is_archived(chunk.first(), false));
+            is_archived.await.ok()?.then_some(chunk)
+        };
+        // One chunk alone at first, as most checks find nothing new.
+        let later = stream::iter(first.next().0..first.0 + Self::CHUNKS_A_WALK).map(Chunk);
+        let later = later.map(check).buffered(CHECKS_AT_ONCE);
+        let mut chunks = stream::once(check(first)).chain(later).boxed();
+        while let Some(archived) = chunks.next().await {
+            let Some(chunk) = archived else { return true };
+            *last = Some(chunk.last());
+        }
+        false
+    }
+
+    /// How far the heads of enough archives say that all is written, if they do have that chunk.
+    async fn last_by_heads(&self) -> Option<Height> {
+        let heads = self.archives.all.iter().map(|it| timeout(self.patience(), it.head()));
+        let heads = join_all(Vec::from_iter(heads)).await.into_iter().flatten().flatten();
+        let mut heights = Vec::from_iter(heads.map(|head| head.certified.header.height));
+        heights.sort_unstable_by(|a, b| b.cmp(a));
+        let last = *heights.get(self.copies - 1)?;
+        timeout(self.patience(), self.is_archived(last, false)).await.ok()?.then_some(last)
+    }
+
+    fn patience(&self) -> Duration {
+        if self.has_stand_in { STAND_IN_ARCHIVE_TIMEOUT } else { ARCHIVE_TIMEOUT }
+    }
+
+    async fn let_go_by_members(
+        &self,
+        committee: &Committee,
+        me: Option<MemberId>,
+    ) -> Option<Height> {
+        let peers =
+            committee.ids().filter(|&id| Some(id) != me).filter_map(|id| committee.member(id));
+        let calls = Vec::from_iter(peers.map(|peer| oldest_height(peer.url.clone())));
+        let oldest = join_all(calls).await;
+        // Peers that have no log do not show that the stand-in's whole history is needed.
+        if self.has_stand_in && oldest.iter().flatten().all(|&it| it == Height(0)) {
+            return None;
+        }
+        let_go(&oldest, committee.max_faulty())
     }
 
     /// Waits until a leaver of `committee` may give up its copy of these settled batches. No copy
@@ -131,12 +202,6 @@ fn is_warning_due(warned: &mut Instant) -> bool {
         *warned = Instant::now();
     }
     is_due
-}
-
-async fn let_go_by_members(committee: &Committee, me: Option<MemberId>) -> Option<Height> {
-    let peers = committee.ids().filter(|&id| Some(id) != me).filter_map(|id| committee.member(id));
-    let calls = Vec::from_iter(peers.map(|peer| oldest_height(peer.url.clone())));
-    let_go(&join_all(calls).await, committee.max_faulty())
 }
 
 /// Where a member says that its log begins, or 0 if that is empty.

@@ -1,6 +1,7 @@
 //! The archive's writer and readers, on a store that misbehaves.
 
 mod cold;
+mod custody;
 mod epochs;
 mod known_issues;
 mod layout;

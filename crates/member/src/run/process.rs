@@ -268,7 +268,7 @@ impl Process<'_> {
 
     pub fn custody(&self) -> Custody {
         let Member { pinned, archives, config, .. } = self.member;
-        Custody::new(pinned, archives.clone(), config.archive_copies.map_or(1, usize::from))
+        Custody::of_member(pinned, archives.clone(), config.archive_copies.map_or(1, usize::from))
     }
 
     pub fn upkeep<'a>(

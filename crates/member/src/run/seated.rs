@@ -4,10 +4,10 @@ use std::{sync::Arc, time::Duration};
 
 use larkspur_api::uptime::Uptime;
 use larkspur_proof::{Committee, Committees, MemberId};
-use larkspur_protocol::{Departure, Event, Load, Recovered, Setup, Verifier};
+use larkspur_protocol::{Departure, Event, Kept, Load, Recovered, Setup, Verifier};
 use tokio::{
     sync::mpsc,
-    time::{sleep, timeout},
+    time::{Instant, sleep, timeout},
 };
 
 use super::{
@@ -31,6 +31,8 @@ use crate::{
 const LINGER: Duration = Duration::from_secs(5);
 /// How often a member with an empty log checks which batches it may skip.
 const CUSTODY_INTERVAL: Duration = Duration::from_secs(1);
+/// With the stand-in, it waits this long for an answer to that while it has links to a quorum.
+const CUSTODY_PATIENCE: Duration = Duration::from_secs(10);
 
 impl Process<'_> {
     /// Runs the newest epoch's replica until the epoch has closed, or else until the member is stopped.
@@ -55,6 +57,7 @@ impl Process<'_> {
         let clocks = Clocks::start();
         let mut replica = start(self.setup(known, seat, recovered), clocks.now())?;
         self.shutter.cancel();
+        replica.handle(Event::Kept(self.custody().kept()), clocks.now());
         lane.into_iter().for_each(|lane| replica.inherit(lane));
         let earlier = self.standby_answer.event().filter(|_| !self.member.informed.is_set());
         earlier
@@ -142,9 +145,18 @@ impl Process<'_> {
         inputs: mpsc::Sender<Input>,
     ) -> impl Future<Output = ()> + use<> {
         let (mut custody, log) = (self.custody(), self.reader.clone());
+        let status = self.status.subscribe();
         async move {
+            let mut linked_since = None;
             while log.heights().is_none() {
-                let kept = custody.check(&committee, Some(me)).await;
+                let is_linked = status.borrow().connected.len() + 1 >= committee.quorum();
+                linked_since = is_linked.then(|| linked_since.unwrap_or_else(Instant::now));
+                let is_overdue = linked_since.is_some_and(|it| it.elapsed() >= CUSTODY_PATIENCE);
+                let mut kept = custody.check(&committee, Some(me)).await;
+                if kept == Kept::Unknown && is_overdue {
+                    tracing::warn!("neither its archives nor its peers' URLs say what is archived");
+                    kept = Kept::at_start(&committee);
+                }
                 _ = inputs.send(Event::Kept(kept).into()).await;
                 sleep(CUSTODY_INTERVAL).await;
             }
