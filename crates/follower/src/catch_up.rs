@@ -94,13 +94,11 @@ async fn poll<'a>(
 /// end only as far as it would keep batches, and can get them. `None` if the archive does not answer.
 pub async fn first_height(shared: &Shared) -> Option<Height> {
     let Some(archive) = &shared.config.archive else { return Some(Height(1)) };
-    let is_present = timeout(STALL, archive.is_present()).await.ok()?.ok()?;
+    // Its volume may yet be mounted (X14).
+    timeout(STALL, archive.is_present()).await.ok()?.ok()?.then_some(())?;
     let head = unless_unavailable(timeout(STALL, archive.head()).await.ok()?)?;
     let in_head = head.as_ref().map(|it| Chunk::of(it.certified.header.height));
-    let Some(end) = archive.last_chunk(in_head).await.ok()? else {
-        // Its volume may yet be mounted (X14).
-        return is_present.then_some(Height(1));
-    };
+    let Some(end) = archive.last_chunk(in_head).await.ok()? else { return Some(Height(1)) };
     let round = archive.last_round(head.map_or(Round(0), |it| it.round)).await.ok()?;
     let round = unless_unavailable(archive.round(round).await)?;
     let settled = round.map_or(Height(0), |it| it.header().settled_height);
@@ -125,6 +123,37 @@ pub async fn first_height(shared: &Shared) -> Option<Height> {
         }
     }
     Some(Height(1))
+}
+
+/// Where an empty log begins that skips history, if the ledger has not said so for a while: at the last
+/// batch that `read_archive` shows to be settled, or else at its first chunk after that which verifies.
+pub async fn until_archive_shows_a_start(shared: &Shared) -> Height {
+    let Some(archive) = &shared.config.read_archive else { return future::pending().await };
+    loop {
+        sleep(shared.config.poll_interval * SILENT_POLLS).await;
+        archive.adopt(&shared.known());
+        if let Some(start) = settled_start(archive).await {
+            tracing::info!(%start, "the ledger is silent, so the archive shows where to begin");
+            return start;
+        }
+    }
+}
+
+async fn settled_start(archive: &Archive) -> Option<Height> {
+    let head = unless_unavailable(archive.head().await)?;
+    let in_head = head.as_ref().map(|it| Chunk::of(it.certified.header.height));
+    let end = archive.last_chunk(in_head).await.ok()??;
+    let round = archive.last_round(head.map_or(Round(0), |it| it.round)).await.ok()?;
+    let round = unless_unavailable(archive.round(round).await)?;
+    let settled = round.map_or(Height(0), |it| it.header().settled_height);
+    let mut start = None;
+    for chunk in (Chunk::of(settled).min(end).0..=end.0).rev().map(Chunk) {
+        if unless_unavailable(archive.verified_chunk(chunk).await)?.is_none() {
+            break;
+        }
+        start = Some(settled.clamp(chunk.first(), chunk.last()));
+    }
+    start
 }
 
 /// Whether anybody has a chunk that the archive does not give. A log cannot grow backwards, so it waits

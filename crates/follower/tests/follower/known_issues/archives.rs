@@ -59,8 +59,7 @@ async fn the_scrub_asks_members_that_are_leaving() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "it waits for the ledger")]
-async fn known_issue_an_archive_without_its_first_chunk_starts_no_follower_by_itself() {
+async fn an_archive_without_its_first_chunk_starts_a_follower_by_itself() {
     let (mut stage, mut chain, store) = archiving().await;
     crate::archive::fill(crate::archive::archive(&stage), grow(&mut chain, 96)).await;
     store.poke(Object::Batches(Chunk(0)), None).await;
