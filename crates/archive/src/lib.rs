@@ -10,8 +10,10 @@ mod custody;
 mod error;
 #[cfg(feature = "fixtures")]
 pub mod fixtures;
+mod identity;
 mod layout;
 mod location;
+mod note;
 mod presence;
 mod pruning;
 mod read;
@@ -42,6 +44,7 @@ pub struct Archive {
     /// Those, and the committees that the closing proofs read so far hand over to.
     committees: Arc<RwLock<Committees>>,
     repairs: Arc<AtomicU64>,
+    identity: Option<Arc<identity::Identity>>,
 }
 
 impl Archive {
@@ -49,7 +52,7 @@ impl Archive {
     pub fn new(store: Arc<dyn ObjectStore>, committees: impl Into<Committees>) -> Self {
         let given = committees.into();
         let committees = Arc::new(RwLock::new(given.clone()));
-        Self { store, given: Arc::new(given), committees, repairs: Arc::default() }
+        Self { store, given: Arc::new(given), committees, repairs: Arc::default(), identity: None }
     }
 
     /// The committee of `epoch`, or the nearest that is known.

@@ -117,6 +117,12 @@ impl Location {
         Ok(())
     }
 
+    /// The directory that [`Self::open`] would use now. A store keeps to it if a link is changed later.
+    pub fn directory(&self) -> Option<PathBuf> {
+        let Self::Directory(path) = self else { return None };
+        Some(directory::resolve(path, Access::Await).unwrap_or_else(|_| path.clone()))
+    }
+
     /// Opens the store, and makes no request. `variable` looks up an environment variable.
     pub fn open(
         &self,

@@ -5,7 +5,7 @@ use object_store::ObjectStoreExt;
 use crate::{Archive, Chunk, Error, Fault, Object, error::About};
 
 impl Archive {
-    /// The name of an empty object, which a writer makes before any other.
+    /// The name of the object that a writer makes before any other.
     pub const MARKER: &str = "mounted";
 
     /// Whether a writer has been here. Release 0.2.0 made no marker.

@@ -1,15 +1,16 @@
 //! When a node may prune: what it no longer needs, once its archives have that (X4, X10).
 
-use std::{collections::BTreeSet, convert::Infallible, time::Duration};
+use std::{collections::BTreeSet, convert::Infallible, path::Path, time::Duration};
 
 use futures::{StreamExt, future::ready, stream, stream::FuturesUnordered};
 use larkspur_proof::{Committees, Header, Height};
 use tokio::{sync::watch, time::sleep};
 
 use crate::{
-    Archive, Archives, Chunk, Error,
+    Archive, Archives, Chunk, Error, Fault, Object,
     archives::require_digest,
     layout::{self, Row},
+    note::Note,
     read::CHUNKS_AHEAD,
 };
 
@@ -33,6 +34,8 @@ pub struct Unneeded {
 pub struct PruningGate {
     prune: Box<dyn Fn(Unneeded) + Send + Sync>,
     state: watch::Sender<State>,
+    /// The last height that is confirmed, for the next start.
+    note: Note,
 }
 
 #[derive(Default)]
@@ -50,7 +53,13 @@ impl PruningGate {
     pub fn new(has_archive: bool, prune: impl Fn(Unneeded) + Send + Sync + 'static) -> Self {
         let confirmed_before_ms = if has_archive { 0 } else { u64::MAX };
         let state = watch::Sender::new(State { confirmed_before_ms, ..State::default() });
-        Self { prune: Box::new(prune), state }
+        Self { prune: Box::new(prune), state, note: Note::default() }
+    }
+
+    /// Has [`Self::run`] note in this directory how far it has got.
+    #[must_use]
+    pub fn remembered_in(self, dir: &Path) -> Self {
+        Self { note: Note(vec![dir.join("archived-height")]), ..self }
     }
 
     /// Takes the place of what was released before.
@@ -135,11 +144,27 @@ impl PruningGate {
                 pause = PAUSES[1].min(pause * 2);
             }
         };
-        let mut found =
-            stream::iter(Chunk::of(oldest).0..).map(Chunk).map(find).buffered(CHUNKS_AHEAD);
-        loop {
-            self.confirm(&found.next().await.expect("the chunks never end"));
+        let confirm = async {
+            let chunks = stream::iter(self.first_unconfirmed(oldest).await.0..).map(Chunk);
+            let mut found = chunks.map(find).buffered(CHUNKS_AHEAD);
+            loop {
+                let last = found.next().await.expect("the chunks never end");
+                self.note.write(last.height.0.to_be_bytes().into()).await;
+                self.confirm(&last);
+            }
+        };
+        tokio::select! {
+            never = confirm => never,
+            never = archives.note_identities() => never,
         }
+    }
+
+    /// Passes over a chunk that an earlier run has confirmed and pruned in part. It may be that nobody
+    /// can write that chunk again, so to check it anew could only stop pruning for good.
+    async fn first_unconfirmed(&self, oldest: Height) -> Chunk {
+        let (chunk, noted) = (Chunk::of(oldest), self.note.read().await.unwrap_or_default());
+        let confirmed = Height(noted.try_into().map_or(0, u64::from_be_bytes));
+        if oldest > chunk.first() && confirmed >= chunk.last() { chunk.next() } else { chunk }
     }
 }
 
@@ -161,8 +186,12 @@ impl Archives {
         for (number, archive) in self.all.iter().enumerate() {
             checks.push(async move {
                 let check = async {
+                    let marker = archive.check_identity().await;
                     let rows = archive.check_rows(from, last, reads_whole).await?;
-                    archive.check_rounds(&rows).await
+                    archive.check_rounds(&rows).await?;
+                    // A volume may have been mounted or unmounted meanwhile.
+                    let is_same = marker? == archive.check_identity().await?;
+                    is_same.then_some(()).ok_or(Fault::Missing.of(Object::Head))
                 };
                 let Err(error) = check.await else { return true };
                 tracing::warn!(archive = number, %error, "an archive lacks what is due for pruning");

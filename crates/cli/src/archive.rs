@@ -60,10 +60,7 @@ pub fn open(url: &str, access: Access, committees: Committees) -> Result<Archive
 
 /// The directory that `url` names, if it names one.
 pub fn directory(url: Option<&str>) -> Option<PathBuf> {
-    match url?.parse().ok()? {
-        Location::Directory(path) => Some(path),
-        Location::S3 { .. } => None,
-    }
+    url?.parse::<Location>().ok()?.directory()
 }
 
 #[tokio::main]
@@ -157,9 +154,11 @@ pub async fn open_for_follower(
     data: &Path,
 ) -> Result<Option<Archive>> {
     let Some(url) = url else { return Ok(None) };
+    // A directory that a first start cannot make is likely to be mistyped. One that is only read may
+    // have yet to be made or mounted, and a wiped follower has other sources.
+    let may_go_on = access == Access::Read || data.join("log").exists();
     let archive = match open(&url, access, committee.clone().into()) {
-        // Only at a first start is a directory that cannot be used likely to be a mistyped one.
-        Err(_) if data.join("log").exists() && directory(Some(&url)).is_some() => {
+        Err(_) if may_go_on && directory(Some(&url)).is_some() => {
             tracing::warn!(archive = url, "cannot use this directory, and goes on until it can");
             open(&url, Access::Await, committee.clone().into())?
         }

@@ -226,7 +226,10 @@ async fn serve(committee: &CommitteeArg, args: Serve, environment: Environment) 
     let choice = args.disown_once.as_deref();
     let disowned = choice.map(read_disowned).transpose()?.flatten();
     let committee = committee.load()?;
-    let open = |url: &String| archive::open(url, Access::Await, committee.clone().into());
+    let open = |url: &String| {
+        let archive = archive::open(url, Access::Await, committee.clone().into())?;
+        Ok(archive.remembered_in([args.data.as_path(), &mirror], &url.parse()?))
+    };
     let archives = args.archive.iter().map(open).collect::<Result<_>>()?;
     let pruning =
         Pruning { copies: args.archive_copies, retention_seconds: args.retention_seconds };

@@ -220,6 +220,24 @@ async fn a_directory_whose_volume_is_not_mounted_is_not_made_anew() {
 }
 
 #[tokio::test]
+async fn a_follower_looks_for_its_volume_where_it_writes_though_a_link_has_changed() {
+    let (dir, (cluster, _load)) = (tempfile::tempdir().unwrap(), busy_cluster().await);
+    let [link, old, new] = ["link", "old", "new"].map(|it| dir.path().join(it));
+    let committee = &cluster.layout().committee();
+    fs::create_dir(&old).and_then(|()| std::os::unix::fs::symlink(&old, &link)).unwrap();
+    let place = Place { url: link.display().to_string(), variables: Vec::new() };
+    let mut follower = place.follower(committee, &dir.path().join("data"));
+    let mut follower = follower.stderr(Stdio::piped()).spawn().unwrap();
+    place.until_valid_beyond(committee, 0, &mut follower).await;
+
+    fs::create_dir(&new).and_then(|()| fs::copy(old.join("mounted"), new.join("mounted"))).unwrap();
+    let next = dir.path().join("next");
+    std::os::unix::fs::symlink(&new, &next).and_then(|()| fs::rename(next, link)).unwrap();
+    fs::rename(old, dir.path().join("unmounted")).unwrap();
+    until_logged(&mut follower, "old/mounted is missing").await;
+}
+
+#[tokio::test]
 async fn a_new_follower_serves_an_archive_whose_first_chunk_has_been_deleted() {
     let (dir, (cluster, _load)) = (tempfile::tempdir().unwrap(), busy_cluster().await);
     let committee = &cluster.layout().committee();
@@ -285,8 +303,13 @@ async fn only_a_first_start_fails_for_an_archives_directory_that_cannot_be_used(
         first.kill().await.unwrap();
 
         fs::remove_dir_all(&volume).and_then(|()| fs::write(&volume, "")).unwrap();
-        let (code, error) = failure(command("new")).await;
-        assert!(code == 1 && error.contains("cannot use the directory"), "{error}");
+        if flag == "read-archive" {
+            until_logged(&mut command("new").spawn().unwrap(), "cannot use this directory").await;
+            until_logged(&mut command("wiped").spawn().unwrap(), "serving").await;
+        } else {
+            let (code, error) = failure(command("new")).await;
+            assert!(code == 1 && error.contains("cannot use the directory"), "{error}");
+        }
         until_logged(&mut command("old").spawn().unwrap(), "serving").await;
     }
 }

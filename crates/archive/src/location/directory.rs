@@ -20,6 +20,15 @@ const MAX_LINKS: usize = 40;
 /// Checks or makes the directory, and returns its name from the file system's root, with no symbolic
 /// link in it. If the file system hangs, that has the links that were followed until then.
 pub fn prepare(path: &Path, access: Access) -> Result<object_store::path::Path, LocationError> {
+    let found = resolve(path, access)?;
+    // A URL's parser removes any `..`, which an object's name may not have.
+    let url = Url::from_file_path(found).ok().and_then(|it| Url::parse(it.as_str()).ok());
+    let name = url.and_then(|it| object_store::path::Path::from_url_path(it.path()).ok());
+    name.ok_or(LocationError::Url)
+}
+
+/// The same, as a path.
+pub fn resolve(path: &Path, access: Access) -> Result<PathBuf, LocationError> {
     let failed = |error| LocationError::Directory(path.to_owned(), error);
     let mut found = path::absolute(path).map_err(failed)?;
     let ((sender, steps), first) = (mpsc::sync_channel(1), found.clone());
@@ -39,10 +48,7 @@ pub fn prepare(path: &Path, access: Access) -> Result<object_store::path::Path, 
     while let Ok(step) = steps.recv_timeout(PATIENCE) {
         found = step.map_err(failed)?;
     }
-    // A URL's parser removes any `..`, which an object's name may not have.
-    let url = Url::from_file_path(found).ok().and_then(|it| Url::parse(it.as_str()).ok());
-    let name = url.and_then(|it| object_store::path::Path::from_url_path(it.path()).ok());
-    name.ok_or(LocationError::Url)
+    Ok(found)
 }
 
 /// `path` with its first symbolic link replaced by the target, which need not exist.

@@ -1,6 +1,8 @@
 //! What an archive must show before a member or the ledger prunes by it.
 
-use larkspur_archive::{Archives, Chunk, Object, PruningGate, Unneeded};
+use std::fs;
+
+use larkspur_archive::{Access, Archive, Archives, Chunk, Location, Object, PruningGate, Unneeded};
 use larkspur_proof::{Height, Round};
 use tokio::sync::watch;
 
@@ -83,4 +85,35 @@ async fn damage_holds_up_only_a_node_that_still_has_the_damaged_batch() {
     for (oldest, expected) in [(21, false), (22, true)] {
         assert_eq!(confirms(&stage, &chain, oldest).await, expected, "{oldest}");
     }
+}
+
+#[tokio::test]
+async fn a_node_accepts_another_archive_in_the_same_directory_only_on_its_operators_word() {
+    let chain = Chain::of(32);
+    let [own, place] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let (location, marker) =
+        (Location::Directory(place.path().into()), place.path().join("mounted"));
+    let restart = || {
+        let store = location.open(Access::Await, |_| None).unwrap();
+        let archive = Archive::new(store, chain.fixture.committee.clone());
+        Stage { archive: archive.remembered_in([own.path()], &location), ..Stage::empty(&chain) }
+    };
+    chain.write(&restart().archive).await.unwrap();
+    for row @ (contents, is_accepted) in [
+        (Some("first"), true),
+        (Some("second"), false),
+        (None, false),
+        (Some("first"), true),
+        (Some(""), true),
+        (Some("first"), false),
+    ] {
+        contents.map_or_else(|| fs::remove_file(&marker), |it| fs::write(&marker, it)).unwrap();
+        assert_eq!(confirms(&restart(), &chain, 1).await, is_accepted, "{row:?}");
+    }
+    // A damaged note counts as none, and an archive of 0.2.0 has no marker until its writer's upgrade.
+    fs::read_dir(&own).unwrap().for_each(|it| fs::write(it.unwrap().path(), "rotten").unwrap());
+    fs::remove_file(&marker).unwrap();
+    assert!(confirms(&restart(), &chain, 1).await && confirms(&restart(), &chain, 1).await);
+    fs::write(&marker, "").unwrap();
+    assert!(confirms(&restart(), &chain, 1).await);
 }

@@ -25,7 +25,7 @@ async fn with_archive() -> Stage {
     Stage::start(options).await
 }
 
-async fn until_pruned(stage: &Stage, members: impl IntoIterator<Item = u8>, height: Height) {
+pub async fn until_pruned(stage: &Stage, members: impl IntoIterator<Item = u8>, height: Height) {
     for member in members {
         stage.status_once(MemberId(member), "prunes", |it| it.oldest_height > height).await;
     }

@@ -7,6 +7,7 @@ mod abuse;
 mod archives;
 mod commands;
 mod committees;
+mod custody;
 mod damage;
 mod disks;
 mod epochs;

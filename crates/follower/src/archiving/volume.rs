@@ -1,8 +1,14 @@
 //! Telling an archive's directory from the empty place where its volume should be mounted.
 
-use std::{fs, io::ErrorKind, path, path::Path};
+use std::{
+    fs,
+    hash::{BuildHasher, RandomState},
+    io::ErrorKind,
+    path,
+    path::Path,
+};
 
-use larkspur_archive::Archive;
+use larkspur_archive::{Archive, Chunk, Object};
 use larkspur_proof::Height;
 use tokio::time::sleep;
 
@@ -21,8 +27,9 @@ impl Archiver {
         // A mount that hangs then takes only one of the runtime's threads.
         let _turn = self.checking_volume.lock().await;
         let is_archive = |may_be_empty| {
-            let directory = directory.clone();
-            let mark = move |it: &Shared| Ok(mark(&directory, &it.config.data, may_be_empty));
+            let (directory, had_log) = (directory.clone(), self.archiving.had_log);
+            let mark =
+                move |it: &Shared| Ok(mark(&directory, &it.config.data, had_log, may_be_empty));
             self.shared.off_thread(mark)
         };
         let mut may_be_empty = false;
@@ -58,7 +65,7 @@ impl Archiver {
 
 /// Marks the directory on first use, and from then on fails if the marker is gone. Returns false if it
 /// leaves an empty place unmarked. It blocks.
-fn mark(directory: &Path, data: &Path, may_be_empty: bool) -> Result<bool, Failure> {
+fn mark(directory: &Path, data: &Path, had_log: bool, may_be_empty: bool) -> Result<bool, Failure> {
     let failed = |error| Error::File(directory.into(), error);
     let (marker, record) =
         (path::absolute(directory.join(Archive::MARKER)).map_err(failed)?, data.join(RECORD));
@@ -68,14 +75,22 @@ fn mark(directory: &Path, data: &Path, may_be_empty: bool) -> Result<bool, Failu
         Ok(recorded) if recorded == name && is_marked => Ok(true),
         Ok(recorded) if recorded == name => Err(Failure::Unmounted(marker)),
         Err(error) if error.kind() != ErrorKind::NotFound => Err(Error::File(record, error).into()),
-        _ if may_be_empty
-            || is_marked
-            || directory.join("headers").try_exists().map_err(failed)? =>
-        {
-            files::write(directory, Archive::MARKER, b"")?;
+        _ => {
+            // Release 0.2.0 made no marker. But a write that raced with an unmount may have left a
+            // later chunk here, and only a follower that has its log knows that it made no marker.
+            let sign =
+                if had_log { "headers".into() } else { Object::Headers(Chunk(0)).to_string() };
+            let is_old = is_marked || directory.join(sign).try_exists().map_err(failed)?;
+            if !is_old && !may_be_empty {
+                return Ok(false);
+            }
+            if !is_marked {
+                // By this id, nodes that have seen another archive here know that it is not that (X15).
+                let id = format!("{:016x}\n", RandomState::new().hash_one(name));
+                files::write(directory, Archive::MARKER, if is_old { b"" } else { id.as_bytes() })?;
+            }
             files::write(data, RECORD, name)?;
             Ok(true)
         }
-        _ => Ok(false),
     }
 }

@@ -111,6 +111,9 @@ async fn a_follower_with_a_log_marks_only_a_directory_that_holds_an_archive() {
 async fn a_wiped_follower_begins_no_archive_in_an_empty_directory_once_the_log_is_pruned() {
     let ((mut stage, mut chain, store), volume) = (keeping().await, tempfile::tempdir().unwrap());
     stage.config.archive_directory = Some(volume.path().into());
+    // As a write that raced with the unmount leaves it.
+    let stray = volume.path().join(Object::Headers(Chunk(1)).to_string());
+    fs::create_dir_all(stray.parent().unwrap()).and_then(|()| fs::write(stray, "")).unwrap();
     let batches = grow(&mut chain, 70).batches.clone();
     stage.script(0..4, Script { chain: batches, pruned: 32, withholds: true, ..Script::default() });
     stage.start();
@@ -171,4 +174,5 @@ async fn a_wiped_follower_finds_its_start_in_an_archive_that_is_mounted_late() {
     eventually("it asks for the first batch", async || has_chosen().then_some(())).await;
     fs::rename(volume, path).unwrap();
     stage.until_height(Height(100)).await;
+    assert_eq!(stage.status().await["oldest_height"], 33);
 }
