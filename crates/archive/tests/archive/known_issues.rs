@@ -1,8 +1,8 @@
-//! Reading from several archives.
+//! Reading from several archives, and open bugs.
 
 use std::{sync::Arc, time::Duration};
 
-use larkspur_archive::{Archive, Archives};
+use larkspur_archive::{Access, Archive, Archives, Chunk, Location, Object};
 use object_store::{
     memory::InMemory,
     throttle::{ThrottleConfig, ThrottledStore},
@@ -36,4 +36,32 @@ async fn a_read_of_what_an_archive_without_a_head_lacks_says_internal() {
     let (archives, header) = (Archives::from_iter([archive]), chain.batches[40].header());
     let refusal = archives.batch(header.height, header.digest()).await.unwrap_err();
     assert_ne!(refusal.code, larkspur_api::Code::Internal, "a new archive counts as broken");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the two halves are not put together")]
+async fn known_issue_two_archives_that_each_lack_half_of_a_chunk_give_none_of_it() {
+    let chain = Chain::of(32);
+    let [first, second] = [Stage::with(&chain).await, Stage::with(&chain).await];
+    first.store.poke(Object::Batches(Chunk(0)), None).await;
+    second.store.poke(Object::Headers(Chunk(0)), Some("rotten".into())).await;
+    let archives = Archives::from_iter([first.archive, second.archive]);
+    let header = chain.batches[0].header();
+    let read = archives.batch(header.height, header.digest()).await;
+    assert!(read.is_ok(), "the two halves are not put together");
+}
+
+#[tokio::test]
+#[should_panic(expected = "a chunk is left under the mount point")]
+async fn known_issue_a_write_that_races_with_an_unmount_lands_under_the_mount_point() {
+    let (chain, dir) = (Chain::of(64), tempfile::tempdir().unwrap());
+    let path = dir.path().join("archive");
+    let store = Location::Directory(path.clone()).open(Access::Write, |_| None).unwrap();
+    let archive = Archive::new(store, chain.fixture.committee.clone());
+    archive.mark_present().await.unwrap();
+    // The writer has just found its marker.
+    std::fs::rename(&path, dir.path().join("volume")).unwrap();
+    std::fs::create_dir(&path).unwrap();
+    _ = archive.write_chunk(&chain.chunk(1)).await;
+    assert!(!path.join("headers").exists(), "a chunk is left under the mount point");
 }

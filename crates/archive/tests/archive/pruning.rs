@@ -49,6 +49,13 @@ async fn a_chunk_that_was_missed_counts_only_after_two_good_looks_in_a_row() {
     assert_eq!(looks_until_confirmed(Object::Batches(Chunk(1)), &flaps).await, Some(5));
 }
 
+#[tokio::test]
+#[should_panic(expected = "one good look was enough")]
+async fn known_issue_a_chunk_that_a_store_shows_only_once_is_pruned() {
+    let looks = looks_until_confirmed(Object::Batches(Chunk(1)), &[true, false]).await;
+    assert_eq!(looks, None, "one good look was enough");
+}
+
 /// Whether a node whose log begins at `oldest`, and that verifies the data, confirms that chunk.
 pub async fn confirms(stage: &Stage, chain: &Chain, oldest: u64) -> bool {
     let last = chain.batches[Chunk::of(Height(oldest)).last().0 as usize - 1].header();
