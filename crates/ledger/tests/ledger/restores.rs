@@ -503,6 +503,41 @@ async fn old_records_that_both_directories_have_lost_come_back_from_the_archive(
     assert_eq!(story.ledger.inbox(Round(1)).await, story.inboxes[0]);
 }
 
+/// Restores a backup whose directories have both lost the headers of four pruned batches.
+async fn restore_with_damaged_headers(has_tree: bool) {
+    let mut story = Story::of(4).await;
+    let archives = [story.archive("archive").await];
+    fs::remove_file(story.object(Object::Batches(Chunk(1)))).unwrap();
+    lose_directories(&mut story.ledger);
+    story.restore(&archives).await.unwrap();
+    if !has_tree {
+        fs::remove_file(story.ledger.file("data/header-tree")).unwrap();
+    }
+    let headers = Vec::from_iter(story.batches[10..14].iter().map(|it| it.header().to_bytes()));
+    let find =
+        |bytes: &[u8], header: &[u8]| bytes.windows(header.len()).position(|it| it == header);
+    for header in &headers {
+        edit_both(&story.ledger, "headers", |bytes| {
+            let at = find(bytes, header).unwrap();
+            bytes[at] ^= 1;
+        });
+    }
+    story.restore(&archives).await.unwrap();
+    let bytes = fs::read(story.ledger.file("data/headers")).unwrap();
+    assert!(headers.iter().all(|it| find(&bytes, it).is_some()));
+}
+
+#[tokio::test]
+async fn a_restore_repairs_the_headers_of_pruned_batches() {
+    restore_with_damaged_headers(true).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "is intact in neither")]
+async fn known_issue_a_restore_repairs_no_run_of_headers_without_their_tree() {
+    restore_with_damaged_headers(false).await;
+}
+
 /// A ledger on a backup whose `forced` ends with round 1, as the archive does, and whose batches have
 /// absorbed round 3. A quorum of members have shown it the first `rounds`, and posted those batches.
 async fn torn_backup_that_was_shown(rounds: usize) -> Story {
