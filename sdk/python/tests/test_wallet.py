@@ -21,6 +21,7 @@ from larkspur import (
     Dead,
     Invalid,
     KeyReused,
+    NotYetKnown,
     Paid,
     Refusal,
     Refused,
@@ -328,6 +329,8 @@ BACKUP = "rm -r w && cp -a old w"
 SNAPSHOT = "cat old/tally > w/tally; rm w/6b.* w/63.*"
 # As after `cp -al`: the backup's tally is a hard link, and so has grown too.
 LINKS = "ln -f w/tally old/tally && rm -r w && mv old w"
+# Its files lose their times.
+UNTIMED = "touch -d 2020-01-01 old/* && rm -r w && mv old w"
 
 
 async def begin_search(client, key, dir):
@@ -336,12 +339,12 @@ async def begin_search(client, key, dir):
     Returns the file that says so, and where that time starts.
     """
     began_ms = time.time_ns() // 1_000_000
-    payment = await Wallet(Faulty(client, crash, 0.1), key, dir, lifetime_ms=1_000).cancel("unused")
-    assert isinstance(payment, Unknown), "it did not search"
+    copy = Wallet(Faulty(client, crash, 0.5), key, dir, lifetime_ms=1_000)
+    while not any(dir.glob("copy.*")):
+        assert isinstance(await copy.cancel("unused"), Unknown), "it did not search"
     (gap,) = dir.glob("copy.*")
     from_ms, until_ms = map(int, gap.read_text().split())
     assert until_ms >= began_ms + client.committees.pinned.parameters.max_lifetime_ms
-    assert payment.transaction.expiry_ms == 0
     return gap, from_ms
 
 
@@ -352,7 +355,8 @@ async def shorten_search(client, dir):
 
 
 @pytest.mark.parametrize(
-    ("was_used", "restore"), [(True, BACKUP), (False, BACKUP), (True, SNAPSHOT), (True, LINKS)]
+    ("was_used", "restore"),
+    [(True, BACKUP), (False, BACKUP), (False, UNTIMED), (True, SNAPSHOT), (True, LINKS)],
 )
 async def test_an_old_copy_finds_in_the_log_what_it_lacks(it, tmp_path, was_used, restore):
     def shell(script):
@@ -392,16 +396,60 @@ async def test_known_issue_a_copy_misses_what_the_last_release_paid(it):
     assert isinstance(await outcome(Wallet(it.client, KEY, copy).cancel, "k"), Paid), "it was paid"
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.RaisesExc(AssertionError, match="it was paid"))
-async def test_known_issue_a_copy_of_only_the_mark_without_its_time_is_a_new_wallet(it, tmp_path):
-    (dir := tmp_path / "w").mkdir()
-    (mark := dir / "larkspur-wallet").touch()
-    os.utime(mark, (0, 0))
-    assert isinstance(await outcome(Wallet(it.client, KEY, dir).pay, "k", b"1"), Paid)
-    for file in dir.iterdir():
-        file.unlink()
-    mark.touch()
-    assert await Wallet(it.client, KEY, dir).cancel("k") != Cancelled(), "it was paid"
+async def test_a_copy_takes_the_time_and_the_greatest_lifetime_from_the_network(
+    it, dev, monkeypatch
+):
+    # On a changed network, that is more than the first committee file allows.
+    limit_ms = (await it.client.refresh_committees()).newest.parameters.max_lifetime_ms
+    sent = await it.client.submit(KEY.sign(it.client.committee, b""))
+    monkeypatch.setattr("larkspur._wallet._now_ms", lambda: time.time_ns() // 1_000_000 - 600_000)
+    dir = Path(shutil.copytree(it.dir, f"{it.dir}-copy"))
+    async with Client(dev.committee) as client:
+        while not (gaps := list(dir.glob("copy.*"))):
+            await Wallet(Faulty(client, crash, 0.5), KEY, dir).cancel("k")
+    until_ms = int(gaps[0].read_text().split()[1])
+    assert until_ms >= sent.preconfirmation.certified.header.log_time_ms + limit_ms
+
+
+async def test_a_payment_before_the_tally_is_removed_does_not_shorten_the_search(it):
+    made_ms = time.time() * 1000
+    assert isinstance(await outcome(it.wallet.pay, "k", b"1"), Paid)
+    (it.dir / "tally").unlink()
+    _, from_ms = await begin_search(it.client, KEY, it.dir)
+    assert from_ms <= made_ms - it.client.committee.parameters.max_lifetime_ms
+
+
+async def test_a_payment_by_the_last_release_does_not_shorten_the_search(it):
+    made_ms, copy = time.time() * 1000, Path(shutil.copytree(it.dir, f"{it.dir}-copy"))
+    # 0.2.0 writes an attempt with a random salt, and does not search first.
+    (copy / "6b.0.lktx").write_bytes(KEY.sign(it.client.committee, b"1").encoded)
+    assert isinstance(await outcome(Wallet(it.client, KEY, copy).pay, "k", b"1"), Paid)
+    _, from_ms = await begin_search(it.client, KEY, copy)
+    assert from_ms <= made_ms - it.client.committee.parameters.max_lifetime_ms
+
+
+async def test_damage_to_what_a_search_has_found_is_an_error(it):
+    dir = Path(shutil.copytree(it.dir, f"{it.dir}-copy"))
+    assert isinstance(await outcome(it.wallet.pay, "k", b"1"), Paid)
+    await shorten_search(it.client, dir)
+    copy = Wallet(it.client, KEY, dir)
+    assert await outcome(copy.cancel, "other") == Cancelled()
+    found = {file: file.read_bytes() for file in dir.glob("found.*")}
+    for damage in (lambda _: b"", lambda it: bytes(len(it)), lambda it: it.replace(b" ", b"!")):
+        for file, whole in found.items():
+            file.write_bytes(damage(whole))
+        with pytest.raises(DamagedWallet):
+            await copy.cancel("k")
+
+
+async def test_the_placeholder_of_a_copy_is_never_dead(it):
+    copy = Wallet(Faulty(it.client, crash, 0.1), KEY, shutil.copytree(it.dir, f"{it.dir}-copy"))
+    await it.client.wait_settled((await outcome(it.wallet.pay, "k", b"1")).transaction.id)
+    placeholder = (await copy.pay("k", b"1")).transaction
+    assert await it.client.fate(placeholder) == NotYetKnown()
+    assert isinstance(await it.client.submit(placeholder), Refused)
+    with pytest.raises(Refusal, match="wallet"):
+        await it.client.wait_fate(placeholder)
 
 
 async def test_a_copy_elsewhere_signs_nothing_until_it_has_searched_or_is_vouched_for(it):

@@ -13,6 +13,7 @@ import {
   readLines,
 } from "./http.js";
 import { Members, noAnswer } from "./members.js";
+import { Newest } from "./newest.js";
 import type { Committee } from "./proof/committee.js";
 import { Committees, type Trusted } from "./proof/epochs.js";
 import { ensure, ProofError } from "./proof/error.js";
@@ -422,6 +423,21 @@ export class Ledger {
     const inclusion = await this.inclusion(position, options);
     const isProved = inclusion?.id === transaction.id && inclusion.stage.startsWith("settled");
     return isProved ? { status: "settled", inclusion } : { status: "unknown" };
+  }
+
+  /**
+   * The members' log time now, by which their epoch is learnt too. Only `signal` limits the wait.
+   * @internal
+   */
+  async presentMs(memberUrls: readonly string[] | undefined, signal: AbortSignal): Promise<number> {
+    const urls = () => memberUrls ?? this.#memberUrls();
+    const newest = new Newest(this.#epochs, new Members(this.committees, urls, POLL_MS));
+    for (; ; await sleep(POLL_MS, signal)) {
+      signal.throwIfAborted();
+      const presentMs = await newest.presentMs(signal);
+      if (presentMs !== undefined) return Number(presentMs);
+      this.#epochs.suspectAChange(urls());
+    }
   }
 
   /**

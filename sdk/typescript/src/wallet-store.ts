@@ -2,6 +2,8 @@
 
 /** This file, whatever it holds, tells a wallet from an empty mount point or a cleared database. */
 export const MARK = "larkspur-wallet";
+/** With an origin, it names the record that this origin began with a missing tally. */
+export const REMOVED = "removed.";
 
 /** Where a wallet keeps its files. In Node, a directory's path stands for one. */
 export interface WalletStore {
@@ -17,8 +19,11 @@ export interface WalletStore {
 /** A store that can tell itself from a copy. Only a directory does. */
 export interface Directory extends WalletStore {
   readIdentity(): Promise<Identity | undefined>;
-  /** Unless it `isNew`, it may be a backup from before its first use, and gets the id that it had. */
-  giveIdentity(isNew: boolean): Promise<Identity>;
+  /**
+   * Only `create` gives no `network`. Any other directory may be a backup from before its first use,
+   * and gets the identity that this machine has given in that place on that network.
+   */
+  giveIdentity(network: string | undefined): Promise<Identity>;
 }
 
 export interface Identity {

@@ -1,9 +1,9 @@
 // Paying exactly once. docs/spec/wallet.md has the files and the argument.
 
 import { equalBytes } from "@noble/curves/utils.js";
-import { utf8ToBytes } from "@noble/hashes/utils.js";
+import { concatBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 
-import { fromHex, toHex } from "#primitives";
+import { fromHex, sha256, toHex } from "#primitives";
 import { openDirectory } from "#runtime";
 
 import { type CallOptions, type Client, DEFAULT_TIMEOUT_MS } from "./client.js";
@@ -25,6 +25,7 @@ import {
   type Identity,
   MARK,
   noWallet,
+  REMOVED,
   WalletError,
   type WalletStore,
 } from "./wallet-store.js";
@@ -32,6 +33,7 @@ import {
 export { WalletError, type WalletStore };
 
 const MAX_KEY_BYTES = 100;
+const CHECKSUM_BYTES = 64;
 const MARK_TEXT = utf8ToBytes("\n");
 const CANCELLED = utf8ToBytes("cancelled\n");
 /** Before a refused transaction is sent again, and before the ledger is first asked for its fate. */
@@ -90,7 +92,7 @@ export class Wallet {
     const files = typeof store === "string" ? (directory = openDirectory(store, true)) : store;
     if (await files.read(MARK)) throw new WalletError("exists", "there is a wallet already");
     await files.create(MARK, MARK_TEXT);
-    await directory?.giveIdentity(true);
+    await directory?.giveIdentity(undefined);
   }
 
   constructor(
@@ -237,17 +239,18 @@ export class Wallet {
   /** The wallet's identity, once the directory is known to lack no payment (rule 10). */
   async #catchUp(files: Directory, { signal }: Call): Promise<Identity | Refusal> {
     const sender = this.#sender.publicKey;
-    const identity = (await files.readIdentity()) ?? (await files.giveIdentity(false));
+    const identity =
+      (await files.readIdentity()) ?? (await files.giveIdentity(this.#client.committee.network));
     const origin = await identity.origin();
     const copy = `copy.${origin}.${sender}`;
     if (origin === identity.firstOrigin || (await files.read(`${copy}.whole`))) return identity;
-    const gap =
-      (await files.read(copy)) ??
-      (await files.create(copy, await this.#measureGap(identity.madeMs)));
-    const [, fromMs, untilMs] = /^(\d+) (\d+)\s*$/.exec(new TextDecoder().decode(gap)) ?? [];
-    if (!fromMs || !untilMs) throw damaged(copy);
     let sent;
     try {
+      const gap =
+        (await files.read(copy)) ??
+        (await files.create(copy, await this.#measureGap(identity, signal)));
+      const [, fromMs, untilMs] = /^(\d+) (\d+)\s*$/.exec(new TextDecoder().decode(gap)) ?? [];
+      if (!fromMs || !untilMs) throw damaged(copy);
       sent = await this.#ledger.sentBy(sender, BigInt(fromMs), BigInt(untilMs), signal);
     } catch (error) {
       if (!(error instanceof ProofError || signal.aborted)) unlessRefusal(error);
@@ -270,7 +273,7 @@ export class Wallet {
       groups.set(stem, `${groups.get(stem) ?? ""}${saltText(salt)} ${toHex(bytes)}\n`);
     }
     for (const [stem, text] of groups) {
-      const lines = utf8ToBytes(text);
+      const lines = withChecksum(utf8ToBytes(text));
       let number = 0;
       while (!equalBytes(await this.#store.create(`${stem}.${number}`, lines), lines)) number++;
     }
@@ -282,32 +285,48 @@ export class Wallet {
       const name = `${foundStem(salt)}.${number}`;
       const saved = await this.#store.read(name);
       if (!saved) return undefined;
+      if (!equalBytes(saved, withChecksum(saved.subarray(0, -CHECKSUM_BYTES)))) throw damaged(name);
       const found = new RegExp(`${saltText(salt)} (.*)`).exec(new TextDecoder().decode(saved))?.[1];
-      if (found === undefined) continue;
-      if (found.length % 2 || /[^0-9a-f]/.test(found)) throw damaged(name);
-      return fromHex(found);
+      if (found !== undefined) return fromHex(found);
     }
   }
 
   /** The time in which the directory may lack payments. */
-  async #measureGap(newestMs: number): Promise<Uint8Array> {
-    // An attempt without a proof may have been dated by a wrong clock.
-    for (const name of await this.#store.names()) {
-      const saved =
-        name.endsWith(".proof") && (await this.#store.read(name.replace(/proof$/, "lktx")));
+  async #measureGap(identity: Identity, signal: AbortSignal): Promise<Uint8Array> {
+    await this.#proofs.exchangeClosings();
+    // This machine's clock may be slow, and the limit may have been raised since the copy was made.
+    const presentMs = await this.#ledger.presentMs(this.#client.options.memberUrls, signal);
+    const nowMs = Math.max(presentMs, Date.now());
+    const limitMs = this.#ledger.committee.parameters.maxLifetimeMs;
+    const fromMs = Math.max(Math.min(await this.#lastWholeMs(identity), nowMs) - limitMs, 0);
+    // A lost attempt may have had any lifetime that the network allows.
+    return utf8ToBytes(`${fromMs} ${nowMs + limitMs}\n`);
+  }
+
+  /** The latest expiry of a payment that was begun while the directory lacked none. */
+  async #lastWholeMs(identity: Identity): Promise<number> {
+    const [names, sender] = [new Set(await this.#store.names()), this.#sender.publicKey];
+    let newestMs = identity.madeMs;
+    // Before its owner removed the tally, it may have paid as an unnoticed copy.
+    const origins = [...names].flatMap((it) =>
+      it.startsWith(REMOVED) ? it.slice(REMOVED.length) : [],
+    );
+    if (origins.some((it) => !names.has(`copy.${it}.${sender}.whole`))) return newestMs;
+    for (const name of names) {
+      const [, stem, attempt] = ATTEMPT.exec(name) ?? [];
+      // An attempt without a proof may have been dated by a wrong clock.
+      if (!stem || !names.has(`${stem}.${attempt}.proof`)) continue;
+      const saved = await this.#store.read(name);
       try {
-        const paid = saved ? this.#decode(name, saved) : undefined;
-        if (paid?.sender !== this.#sender.publicKey) continue;
+        const paid = saved && this.#decode(name, saved);
+        // One with another salt is from 0.2.0, which notices no copy.
+        if (paid?.sender !== sender || paid.salt !== identity.salt(keyOf(stem))) continue;
         newestMs = Math.max(newestMs, Number(paid.expiryMs));
       } catch (error) {
         if (!(error instanceof WalletError)) throw error;
       }
     }
-    await this.#proofs.exchangeClosings();
-    const [limitMs, nowMs] = [this.#client.committee.parameters.maxLifetimeMs, Date.now()];
-    const fromMs = Math.max(Math.min(newestMs, nowMs) - limitMs, 0);
-    // A lost attempt may have had any lifetime that the network allows.
-    return utf8ToBytes(`${fromMs} ${nowMs + limitMs}\n`);
+    return newestMs;
   }
 
   /** Only in a wallet does a missing attempt show that none was made. One of 0.2.0 has no mark yet. */
@@ -470,6 +489,10 @@ export class Wallet {
     if (fate.status === "dead") return fate.status;
     return paidBy(transaction, fate.inclusion);
   }
+}
+
+function withChecksum(lines: Uint8Array): Uint8Array {
+  return concatBytes(lines, utf8ToBytes(toHex(sha256(lines))));
 }
 
 function saltText(salt: bigint): string {

@@ -37,7 +37,7 @@ const silent = async (_, { signal }) => {
   signal.throwIfAborted();
 };
 
-const clientWith = (submit) => ({ committee, committees: client.committees, submit });
+const clientWith = (submit) => ({ committee, committees: client.committees, options: {}, submit });
 
 async function newDirectory() {
   const dir = join(network.scratch, randomUUID());
@@ -446,13 +446,75 @@ async function paidId(call) {
  */
 async function beginSearch(sender, dir) {
   const beganMs = Date.now();
-  const copy = new Wallet(client, sender, dir, { ledger, lifetimeMs: 1_000 });
-  expect("unknown", await copy.cancel("unused", { timeoutMs: 100 }));
-  const name = fs.readdirSync(dir).find((it) => it.startsWith("copy."));
-  const [fromMs, untilMs] = fs.readFileSync(join(dir, name), "utf8").split(" ").map(Number);
+  const [gap, fromMs, untilMs] = await gapOf(
+    new Wallet(client, sender, dir, { ledger, lifetimeMs: 1_000 }),
+    dir,
+  );
   assert.ok(untilMs >= beganMs + committee.parameters.maxLifetimeMs);
-  return [join(dir, name), fromMs];
+  return [gap, fromMs];
 }
+
+async function gapOf(copy, dir) {
+  for (;;) {
+    expect("unknown", await copy.cancel("unused", { timeoutMs: 500 }));
+    const name = fs.readdirSync(dir).find((it) => it.startsWith("copy."));
+    if (name)
+      return [join(dir, name), ...fs.readFileSync(join(dir, name), "utf8").split(" ").map(Number)];
+  }
+}
+
+function copyOf(dir) {
+  fs.cpSync(dir, `${dir}-copy`, { recursive: true });
+  return `${dir}-copy`;
+}
+
+test("a copy takes the time and the greatest lifetime from the network", async (t) => {
+  // On a changed network, that is more than the first committee file allows.
+  const { maxLifetimeMs } = (await client.refreshCommittees()).newest.parameters;
+  const { preconfirmation } = await client.submit(sender.sign(committee, ""));
+  const [dir, { now }, fresh] = [copyOf(await newDirectory()), Date, new Client(committee)];
+  t.mock.method(Date, "now", () => now() - 600_000);
+  const copy = new Wallet(fresh, sender, dir, { ledger: new Ledger(committee) });
+  const [, , untilMs] = await gapOf(copy, dir).finally(() => fresh.close());
+  assert.ok(untilMs >= Number(preconfirmation.certified.header.logTimeMs) + maxLifetimeMs);
+});
+
+test("a payment before the tally is removed does not shorten the search", async () => {
+  const [dir, madeMs] = [await newDirectory(), Date.now()];
+  await paidId(() => new Wallet(client, sender, dir, { ledger }).pay("k", "1"));
+  fs.rmSync(join(dir, "tally"));
+  const [, fromMs] = await beginSearch(sender, dir);
+  assert.ok(fromMs <= madeMs - client.committee.parameters.maxLifetimeMs);
+});
+
+test("a payment by the last release does not shorten the search", async () => {
+  const [dir, madeMs] = [copyOf(await newDirectory()), Date.now()];
+  // 0.2.0 writes an attempt with a random salt, and does not search first.
+  fs.writeFileSync(join(dir, "6b.0.lktx"), sender.sign(committee, "1").bytes);
+  await paidId(() => new Wallet(client, sender, dir, { ledger }).pay("k", "1"));
+  const [, fromMs] = await beginSearch(sender, dir);
+  assert.ok(fromMs <= madeMs - client.committee.parameters.maxLifetimeMs);
+});
+
+test("damage to what a search has found is an error", async () => {
+  const original = await newDirectory();
+  const dir = copyOf(original);
+  await paidId(() => new Wallet(client, sender, original, { ledger }).pay("k", "1"));
+  const [gap, fromMs] = await beginSearch(sender, dir);
+  fs.writeFileSync(gap, `${fromMs} ${Date.now() + 1_000}\n`);
+  const copy = new Wallet(client, sender, dir, { ledger });
+  await paidId(() => copy.pay("other", "1"));
+  const files = fs.readdirSync(dir).filter((it) => it.startsWith("found."));
+  const found = files.map((it) => [join(dir, it), fs.readFileSync(join(dir, it), "utf8")]);
+  for (const damage of [
+    () => "",
+    (it) => "\0".repeat(it.length),
+    (it) => it.replaceAll(" ", "!"),
+  ]) {
+    for (const [file, whole] of found) fs.writeFileSync(file, damage(whole));
+    await assert.rejects(copy.cancel("k"), { code: "damaged" });
+  }
+});
 
 test("one sender's payments hide nothing from another", async () => {
   const [dir, madeMs] = [await newDirectory(), Date.now()];
@@ -467,6 +529,7 @@ describe("an old copy finds in the log what it lacks", { concurrency: 3 }, () =>
   for (const [name, wasUsed, restore] of [
     ["a backup", true, backup],
     ["a backup from before the first payment", false, backup],
+    ["the same without its times", false, "touch -d 2020-01-01 old/* && rm -r w && mv old w"],
     ["a snapshot, with the very same files", true, "cat old/tally > w/tally; rm w/6b.* w/63.*"],
     ["a backup of hard links", true, "ln -f w/tally old/tally && rm -r w && mv old w"],
   ]) {

@@ -46,6 +46,8 @@ from .v1 import common_pb2, ledger_pb2, member_pb2
 
 T = TypeVar("T")
 
+PLACEHOLDER_EXPIRY_MS = 221_845_392_000_000
+"""In the year 9000, so that a wallet's placeholder can be neither sequenced nor proved dead."""
 _POLL_S = 0.25
 # An older pre-confirmation of an epoch that has closed may have been forged with retired keys.
 _RECENT_MS = 300_000
@@ -734,12 +736,22 @@ class Client:
 
     async def wait_fate(self, transaction: Transaction) -> Settled | Dead:
         """Waits, without limit, until the fate is known: up to two rounds after the expiry."""
+        if isinstance(transaction, Transaction) and transaction.expiry_ms == PLACEHOLDER_EXPIRY_MS:
+            raise Refusal("catching_up", "this is a wallet's placeholder: ask that wallet again")
 
         async def known() -> Settled | Dead | None:
             fate = await self.fate(transaction)
             return None if isinstance(fate, NotYetKnown) else fate
 
         return await _poll(known)
+
+    async def _present_ms(self) -> int:
+        """The members' log time now, by which their epoch is learnt too. It waits without limit."""
+        newest = Newest(self._members)
+        while (present_ms := await newest.present_ms()) is None:
+            self._catch_up.suspect_a_change()
+            await asyncio.sleep(_POLL_S)
+        return present_ms
 
     async def _sent_by(self, sender: bytes, from_ms: int, until_ms: int) -> list[Transaction]:
         """All that `sender` had in the log at `until_ms`, and that expires from `from_ms` on.

@@ -16,6 +16,8 @@ from typing import Self
 from ._directory import MARK, Directory
 from ._errors import DamagedWallet
 
+REMOVED = "removed."
+"""With an origin, it names the record that this origin began with a missing tally."""
 _IDENTITY, _TALLY = "identity", "tally"
 _AT_FDCWD, _STATX_BTIME = -100, 0x800
 # Of Linux's `struct statx`: the mask, and the seconds and nanoseconds of the birth time.
@@ -43,17 +45,22 @@ class Identity:
         return cls(directory, match[1].decode(), int(match[2]), match[3].decode())
 
     @classmethod
-    def give(cls, files: Directory, *, is_new: bool) -> Self:
-        """Unless it is new, it may be a backup from before its first use, and gets its old id."""
+    def give(cls, files: Directory, network: bytes | None) -> Self:
+        """Gives a directory an identity, unless another caller just has.
+
+        Only `create` gives no `network`. Any other directory may be a backup from before its first
+        use, and gets the identity that this machine has given in that place on that network.
+        """
         made_ms = (files.path / MARK).stat().st_mtime_ns // 1_000_000
-        id, name = secrets.token_hex(16), sha256(os.fsencode(f"{made_ms // 1000} {files.path}"))
-        if not is_new:
+        ours = f"{secrets.token_hex(16)} {made_ms}".encode()
+        if network is not None:
+            name = sha256(os.fsencode(f"{network.hex()} {files.path}")).hexdigest()
             with suppress(OSError):
-                noted = Directory(_notes()).create(name.hexdigest(), id.encode())
-                id = noted.decode() if re.fullmatch(b"[0-9a-f]{32}", noted) else id
+                noted = Directory(_notes()).create(name, ours)
+                ours = noted if re.fullmatch(rb"[0-9a-f]{32} \d+", noted) else ours
         files.create(_TALLY, b"")
-        ours = f"{id} {made_ms} {_origin_of(files.path)}\n"
-        return cls._parse(files.path, files.create(_IDENTITY, ours.encode()))
+        ours += f" {_origin_of(files.path / _TALLY)}\n".encode()
+        return cls._parse(files.path, files.create(_IDENTITY, ours))
 
     def salt(self, key: str) -> int:
         """By this a copy knows the key's transactions in the log."""
@@ -68,8 +75,10 @@ class Identity:
         if not tally.exists() or tally.stat().st_size < noted:
             with tempfile.NamedTemporaryFile(dir=tally.parent, suffix=".tmp", delete=False) as new:
                 new.truncate(noted)
+            if not tally.exists():
+                Directory(self.directory).create(REMOVED + _origin_of(Path(new.name)), b"")
             os.replace(new.name, tally)
-        return _origin_of(self.directory)
+        return _origin_of(tally)
 
     def count(self) -> None:
         """Counts a sending, so that every earlier state of the directory is behind the note."""
@@ -99,10 +108,9 @@ def _notes() -> Path:
     return path
 
 
-def _origin_of(directory: Path) -> str:
+def _origin_of(tally: Path) -> str:
     """A copied file has another inode or time of birth, and a hard link is in another directory."""
-    tally = directory / _TALLY
-    return f"{directory.stat().st_ino}-{tally.stat().st_ino}-{_birth_ms(tally)}"
+    return f"{tally.parent.stat().st_ino}-{tally.stat().st_ino}-{_birth_ms(tally)}"
 
 
 def _birth_ms(path: Path) -> int:

@@ -6,13 +6,14 @@ import re
 import time
 from contextlib import suppress
 from dataclasses import dataclass
+from hashlib import sha256
 from itertools import count
 
-from ._client import Client
+from ._client import PLACEHOLDER_EXPIRY_MS, Client
 from ._committee import Committee
 from ._directory import MARK, Directory
 from ._errors import DamagedWallet, Invalid, KeyReused, Refusal, Retry
-from ._identity import Identity
+from ._identity import REMOVED, Identity
 from ._ledger import Dead
 from ._saved_proofs import UNDECIDED, SavedProofs
 from ._submit import Confirmed, Refused, Unknown
@@ -20,6 +21,7 @@ from ._transaction import SenderKey, Transaction, default_lifetime_ms
 from ._verifier import Paid
 
 _MAX_KEY_BYTES = 100
+_CHECKSUM_BYTES = 64
 _CANCELLED = b"cancelled\n"
 # Before a refused transaction is sent again, and before the ledger is first asked for its fate.
 _PAUSE_S = 1.0
@@ -38,7 +40,7 @@ Payment = Paid | Cancelled | Unknown
 """After `Unknown`, call `pay` or `cancel` again with the same key.
 
 While a copy of a wallet searches the log, the key has no attempt. `Unknown.transaction` is then an
-empty placeholder that expired at time 0, so it can never be sequenced.
+empty placeholder that can be neither sequenced nor proved dead.
 """
 
 
@@ -65,7 +67,7 @@ class Wallet:
         one pays every key again.
         """
         Directory.make(directory)
-        Identity.give(Directory(directory), is_new=True)
+        Identity.give(Directory(directory), None)
 
     def __init__(
         self,
@@ -172,8 +174,12 @@ class Wallet:
             try:
                 salt = (await self._catch_up(deadline)).salt(key)
             except Refusal as refusal:
-                committee = self._client.committee
-                placeholder = self._sender.sign(committee, b"", committee_only=True, expiry_ms=0)
+                placeholder = self._sender.sign(
+                    self._client.committee,
+                    b"",
+                    committee_only=True,
+                    expiry_ms=PLACEHOLDER_EXPIRY_MS,
+                )
                 return Unknown(placeholder, refusal)
             proposed = self._found(salt)
         if proposed is None:
@@ -192,15 +198,15 @@ class Wallet:
         """The wallet's identity, once the directory is known to lack no payment (rule 10)."""
         files, sender = self._files, self._sender.public
         identity = Identity.read(files) or await asyncio.to_thread(
-            Identity.give, files, is_new=False
+            Identity.give, files, self._client.committee.network
         )
         origin = identity.origin()
         copy = f"copy.{origin}.{sender.hex()}"
         if origin == identity.first_origin or files.read(f"{copy}.whole") is not None:
             return identity
-        from_ms, until_ms = await asyncio.to_thread(self._gap, copy, identity.made_ms)
         try:
             async with asyncio.timeout_at(deadline):
+                from_ms, until_ms = await self._gap(copy, identity)
                 sent = await self._client._sent_by(sender, from_ms, until_ms)
         except (TimeoutError, Refusal, Invalid) as error:
             why = (
@@ -221,7 +227,7 @@ class Wallet:
             line = f"{it.salt:016x} {it.encoded.hex()}\n"
             groups.setdefault(_found_stem(it.salt), []).append(line)
         for stem, group in groups.items():
-            lines, number = "".join(group).encode(), 0
+            lines, number = _with_checksum("".join(group).encode()), 0
             while self._files.create(f"{stem}.{number}", lines) != lines:
                 number += 1
 
@@ -229,34 +235,49 @@ class Wallet:
         """The first transaction with this salt that any search has found."""
         number = 0
         while (saved := self._files.read(name := f"{_found_stem(salt)}.{number}")) is not None:
-            if match := re.search(b"%016x (.*)" % salt, saved):
-                with suppress(ValueError):
-                    return bytes.fromhex(match[1].decode())
+            if saved != _with_checksum(saved[:-_CHECKSUM_BYTES]):
                 raise DamagedWallet(f"{self._files.path / name} is damaged")
+            if match := re.search(b"%016x (.*)" % salt, saved):
+                return bytes.fromhex(match[1].decode())
             number += 1
         return None
 
-    def _gap(self, name: str, made_ms: int) -> tuple[int, int]:
+    async def _gap(self, name: str, identity: Identity) -> tuple[int, int]:
         """The time in which the directory may lack payments. The first caller decides."""
-        saved = self._files.read(name) or self._files.create(name, self._measure_gap(made_ms))
+        if (saved := self._files.read(name)) is None:
+            await asyncio.to_thread(self._proofs.exchange_closings)
+            # This machine's clock may be slow, and the limit may have been raised since the copy.
+            now_ms = max(await self._client._present_ms(), _now_ms())
+            saved = await asyncio.to_thread(
+                lambda: self._files.create(name, self._measure_gap(identity, now_ms))
+            )
         if not (match := re.fullmatch(rb"(\d+) (\d+)\s*", saved)):
             raise DamagedWallet(f"{self._files.path / name} is damaged")
         return int(match[1]), int(match[2])
 
-    def _measure_gap(self, newest_ms: int) -> bytes:
-        # An attempt without a proof may have been dated by a wrong clock.
-        for name in self._files.names():
-            if name.endswith(".proof"):
-                saved = self._files.read(name.removesuffix("proof") + "lktx")
-                with suppress(DamagedWallet):
-                    paid = self._decode(name, saved) if saved else None
-                    if paid and paid.sender == self._sender.public:
-                        newest_ms = max(newest_ms, paid.expiry_ms)
-        self._proofs.exchange_closings()
-        limit_ms, now_ms = self._client.committee.parameters.max_lifetime_ms, _now_ms()
-        from_ms = max(min(newest_ms, now_ms) - limit_ms, 0)
+    def _measure_gap(self, identity: Identity, now_ms: int) -> bytes:
+        limit_ms = self._client.committee.parameters.max_lifetime_ms
+        from_ms = max(min(self._last_whole_ms(identity), now_ms) - limit_ms, 0)
         # A lost attempt may have had any lifetime that the network allows.
         return b"%d %d\n" % (from_ms, now_ms + limit_ms)
+
+    def _last_whole_ms(self, identity: Identity) -> int:
+        """The latest expiry of a payment that was begun while the directory lacked none."""
+        names, sender, newest_ms = set(self._files.names()), self._sender.public, identity.made_ms
+        # Before its owner removed the tally, it may have paid as an unnoticed copy.
+        origins = (it.removeprefix(REMOVED) for it in names if it.startswith(REMOVED))
+        if any(f"copy.{it}.{sender.hex()}.whole" not in names for it in origins):
+            return newest_ms
+        for match in filter(None, map(_ATTEMPT.fullmatch, names)):
+            # An attempt without a proof may have been dated by a wrong clock.
+            if f"{match[1]}.{match[2]}.proof" in names:
+                with suppress(DamagedWallet, UnicodeError):
+                    paid = self._decode(match[0], self._files.read(match[0]) or b"")
+                    # One with another salt is from 0.2.0, which notices no copy.
+                    salt = identity.salt(bytes.fromhex(match[1]).decode())
+                    if paid and (paid.sender, paid.salt) == (sender, salt):
+                        newest_ms = max(newest_ms, paid.expiry_ms)
+        return newest_ms
 
     def _require_wallet(self) -> None:
         """Only in a wallet does a missing attempt show that none was made. 0.2.0 made no mark."""
@@ -408,6 +429,10 @@ class Wallet:
 def _found_stem(salt: int) -> str:
     """Finds are grouped, so that a search writes few files, and a payment reads few finds."""
     return f"found.{salt >> 60:x}"
+
+
+def _with_checksum(lines: bytes) -> bytes:
+    return lines + sha256(lines).hexdigest().encode()
 
 
 def _now_ms() -> int:

@@ -4,9 +4,9 @@ import { createHash, randomBytes, randomUUID } from "node:crypto";
 import { constants, realpathSync } from "node:fs";
 import fs from "node:fs/promises";
 import { homedir } from "node:os";
-import { join } from "node:path";
+import { dirname, join } from "node:path";
 
-import { damaged, type Directory, type Identity, MARK } from "../wallet-store.js";
+import { damaged, type Directory, type Identity, MARK, REMOVED } from "../wallet-store.js";
 import { openFiles, unless } from "./directory.js";
 
 const [IDENTITY, TALLY] = ["identity", "tally"];
@@ -18,16 +18,16 @@ export function openDirectory(path: string, isNew = false): Directory {
   return {
     ...files,
     readIdentity: () => files.read(IDENTITY).then((saved) => saved && parse(dir, saved)),
-    async giveIdentity(isNew) {
+    async giveIdentity(network) {
       const { mtimeMs } = await fs.stat(join(dir, MARK), { bigint: true });
-      let id = randomBytes(16).toString("hex");
-      if (!isNew) {
-        const name = hashOf(`${mtimeMs / 1000n} ${dir}`).toString("hex");
-        const noted = await inNotes((notes) => openFiles(notes).create(name, Buffer.from(id)));
-        if (/^[0-9a-f]{32}$/.test(`${noted}`)) id = `${noted}`;
+      let ours = `${randomBytes(16).toString("hex")} ${mtimeMs}`;
+      if (network) {
+        const name = hashOf(`${network} ${dir}`).toString("hex");
+        const noted = await inNotes((notes) => openFiles(notes).create(name, Buffer.from(ours)));
+        if (/^[0-9a-f]{32} \d+$/.test(`${noted}`)) ours = `${noted}`;
       }
       await files.create(TALLY, new Uint8Array());
-      const ours = `${id} ${mtimeMs} ${await originOf(dir)}\n`;
+      ours += ` ${await originOf(join(dir, TALLY))}\n`;
       return parse(dir, await files.create(IDENTITY, Buffer.from(ours)));
     },
   };
@@ -50,9 +50,11 @@ function parse(dir: string, saved: Uint8Array): Identity {
         const temporary = join(dir, `${randomUUID()}.tmp`);
         await fs.writeFile(temporary, "", { mode: 0o600 });
         await fs.truncate(temporary, noted);
+        if (!counted)
+          await openFiles(dir).create(REMOVED + (await originOf(temporary)), new Uint8Array());
         await fs.rename(temporary, tally);
       }
-      return originOf(dir);
+      return originOf(tally);
     },
     async count() {
       // Otherwise counting could hide that it has gone back.
@@ -81,9 +83,9 @@ async function inNotes<T>(work: (notes: string) => Promise<T>): Promise<T | unde
 }
 
 /** A copied file has another inode or time of birth, and a hard link is in another directory. */
-async function originOf(dir: string): Promise<string> {
-  const directory = await fs.stat(dir, { bigint: true });
-  const { ino, birthtimeMs } = await fs.stat(join(dir, TALLY), { bigint: true });
+async function originOf(tally: string): Promise<string> {
+  const directory = await fs.stat(dirname(tally), { bigint: true });
+  const { ino, birthtimeMs } = await fs.stat(tally, { bigint: true });
   // Where it cannot ask for a time of birth, Node gives that of the last change. /proc has none.
   const isInvented = (await fs.stat("/proc").catch(() => undefined))?.birthtimeMs;
   return `${directory.ino}-${ino}-${isInvented ? 0 : birthtimeMs}`;
