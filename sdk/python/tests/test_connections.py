@@ -70,7 +70,7 @@ async def test_a_submission_outlasts_the_loss_of_all_connections(dev: Dev) -> No
 
 
 FORKS = """
-import asyncio, concurrent.futures, multiprocessing
+import asyncio, concurrent.futures, multiprocessing, os
 from larkspur import Client, Committee, Confirmed, SenderKey
 
 committee, key = Committee.load("larkspur-dev/committee.json"), SenderKey.generate()
@@ -83,6 +83,9 @@ async def main():
         for _ in range(3):
             fork = multiprocessing.get_context("fork")
             with concurrent.futures.ProcessPoolExecutor(2, fork) as pool:
+                # A child aborts only by chance, but one that restarts gRPC always has its threads.
+                threads = await asyncio.wrap_future(pool.submit(os.listdir, "/proc/self/task"))
+                assert len(threads) == 1
                 signed = await asyncio.wrap_future(pool.submit(key.sign, committee, b"5"))
                 assert "spawn" in str(await asyncio.to_thread(pool.submit(connect).exception))
             assert isinstance(await client.submit(signed), Confirmed)
@@ -91,6 +94,9 @@ asyncio.run(main())
 """
 
 
-def test_a_pool_that_forks_can_sign_and_is_told_why_it_cannot_connect(dev: Dev) -> None:
+@pytest.mark.parametrize("first", ["import larkspur", "import grpc"])
+def test_a_pool_that_forks_can_sign_and_is_told_why_it_cannot_connect(dev: Dev, first: str) -> None:
     env = {name: value for name, value in os.environ.items() if not name.startswith("GRPC_")}
-    subprocess.run([sys.executable, "-c", FORKS], cwd=dev.dir, env=env, check=True, timeout=120)
+    subprocess.run(
+        [sys.executable, "-c", first + FORKS], cwd=dev.dir, env=env, check=True, timeout=120
+    )

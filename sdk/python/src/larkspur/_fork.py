@@ -1,9 +1,14 @@
-"""gRPC's threads do not survive a fork. This module must be imported before gRPC is."""
+"""gRPC's threads do not survive a fork."""
 
 import os
+import sys
 
 # Otherwise gRPC tries to restart in each child, which often aborts even one that only signs.
-os.environ.setdefault("GRPC_ENABLE_FORK_SUPPORT", "0")
+if "GRPC_ENABLE_FORK_SUPPORT" not in os.environ:
+    os.environ["GRPC_ENABLE_FORK_SUPPORT"] = "0"
+    # gRPC caches its environment when it is imported, but acts on this only at its first channel.
+    if _core := sys.modules.get("grpc._cython.cygrpc"):
+        _core.reset_grpc_config_vars()
 
 _first_user: int | None = None
 
