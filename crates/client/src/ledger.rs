@@ -15,7 +15,7 @@ use tonic::Streaming;
 
 use crate::{
     ChainSource, Client, Error, Inclusion, Key, certificates::off_thread, error::answer,
-    ethereum::unsigned_receipt,
+    ethereum::unsigned_receipt, network::now_ms,
 };
 
 /// A ledger that is catching up refuses after 20 s (G22f). One that starts with no quorum may take longer (G22b).
@@ -87,17 +87,20 @@ impl Client {
 
     async fn force_on_ethereum(&self, transaction: &Transaction) -> Result<Forced, Error> {
         let id = *transaction.id();
-        let refusal = match self.node()?.force(transaction.clone()).await {
-            Ok(slot) => return Ok(Forced::Accepted(unsigned_receipt(id, slot))),
-            Err(refusal) => refusal,
-        };
-        // The contract sees only headers, so it also says this of a transaction that has settled.
-        if refusal.code == Code::Expired
+        let had_expired = id.expiry_ms() < now_ms();
+        let forced = self.node()?.force(transaction.clone()).await;
+        let is_called_expired = forced.as_ref().is_err_and(|it| it.code == Code::Expired);
+        // The contract sees only headers, so it cannot tell that a transaction is in the log.
+        if (is_called_expired || (forced.is_ok() && had_expired))
             && let Ok(Some(Inclusion::Settled(proof))) = self.ledger_inclusion(Key::Id(id)).await
         {
             return Ok(Forced::Settled(Box::new(proof)));
         }
-        Err(refusal.into())
+        if is_called_expired && let Ok(Some(confirmed)) = self.lookup(Key::Id(id)).await {
+            let why = format!("it is confirmed at {}, and needs no forcing", confirmed.position());
+            return Err(Refusal::new(Code::AlreadySequenced, why).into());
+        }
+        Ok(Forced::Accepted(unsigned_receipt(id, forced?)))
     }
 
     /// Calls the ledger. If it is not at its address, and the members know a newer one, calls it there.

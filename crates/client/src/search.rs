@@ -76,7 +76,8 @@ struct Search {
 
 impl Search {
     fn add(&mut self, subject: &Subject, at: Position, it: &Transaction) -> Result<(), Error> {
-        self.found.entry(*it.id()).or_insert(at);
+        // An earlier call may have read its forced slot, which an earlier position makes void.
+        self.found.entry(*it.id()).and_modify(|first| *first = at.min(*first)).or_insert(at);
         if subject.keeps_transactions {
             // A copy, as the original would keep its whole batch in memory.
             self.transactions.push(Transaction::from_bytes(it.to_bytes())?);
@@ -283,6 +284,16 @@ mod tests {
     use larkspur_proof::fixtures::Fixture;
 
     use super::*;
+
+    #[test]
+    fn a_position_in_the_log_displaces_a_forced_slot_that_was_read_before() {
+        let (transaction, mut search) = (Fixture::new(4).transaction(0, 1), Search::default());
+        let [true_one, void] = [1, 2].map(|round| Position { round: Round(round), offset: 0 });
+        for at in [void, true_one, void] {
+            search.add(&Subject::around(&transaction), at, &transaction).unwrap();
+        }
+        assert_eq!(search.found[transaction.id()], true_one);
+    }
 
     #[tokio::test(start_paused = true)]
     async fn searches_that_take_turns_do_not_evict_each_other_until_they_are_abandoned() {

@@ -276,8 +276,10 @@ async fn an_old_copy_finds_in_the_log_what_it_lacks() {
     let backup = "rm -r wallet && cp -a old wallet";
     // As after `cp -al`: the backup's tally is a hard link, and so has grown too.
     let links = "ln -f wallet/tally old/tally && rm -r wallet && mv old wallet";
+    let untimed = "touch -d 2020-01-01 old/* && rm -r wallet && mv old wallet";
     let stage = &chosen_network().await;
-    let stories = [(true, snapshot), (true, backup), (false, backup), (true, links)];
+    let stories =
+        [(true, snapshot), (true, backup), (false, backup), (false, untimed), (true, links)];
     join_all(stories.map(|(was_used, restore)| async move {
         let dir = TempDir::new().unwrap();
         shell(&dir, "mkdir wallet && touch wallet/larkspur-wallet");
@@ -306,6 +308,11 @@ async fn an_old_copy_finds_in_the_log_what_it_lacks() {
         assert_ne!(id(outcome(async || open().pay("new", b"2").await).await), paid);
         // Each file costs two syncs.
         shell(&dir, "test $(ls wallet/found.* | wc -l) -le 16");
+        // Damage to what the search has found never counts as absence.
+        for damage in ["sed -i 's/ /!/'", "truncate -s 0"] {
+            shell(&dir, &format!("rm -f wallet/6b.* && {damage} wallet/found.*"));
+            assert!(copy.cancel("k").await.is_err(), "damage counts as absence");
+        }
     }))
     .await;
 }
@@ -354,6 +361,45 @@ async fn one_senders_payments_hide_nothing_from_another() {
     fs::write(path.join("tally"), b"").unwrap();
     let (_, from_ms) = begin_search(&stage, &open(SecretKey::from_seed(&[8; 32])), &dir).await;
     assert!(from_ms <= made_ms - greatest_lifetime_ms(&stage));
+}
+
+#[tokio::test]
+async fn a_payment_that_was_made_without_a_search_does_not_shorten_it() {
+    let stage = chosen_network().await;
+    for is_by_last_release in [false, true] {
+        let dir = TempDir::new().unwrap();
+        let path = dir.path().join("wallet");
+        Wallet::create(&path).unwrap();
+        let made_ms = unix_ms();
+        if is_by_last_release {
+            shell(&dir, "mv wallet old && cp -a old wallet");
+            // 0.2.0 writes an attempt with a random salt.
+            fs::write(path.join("6b.0.lktx"), stage.client.sign(b"1", &key()).bytes()).unwrap();
+        }
+        let wallet = Wallet::open(stage.client.clone(), key(), &path).unwrap();
+        assert!(matches!(outcome(async || wallet.pay("k", b"1").await).await, Payment::Paid(_)));
+        if !is_by_last_release {
+            fs::remove_file(path.join("tally")).unwrap();
+        }
+        let (_, from_ms) = begin_search(&stage, &wallet, &dir).await;
+        assert!(from_ms <= made_ms - greatest_lifetime_ms(&stage), "{is_by_last_release}");
+    }
+}
+
+#[tokio::test]
+async fn a_wallet_that_was_made_by_a_fast_clock_searches_from_its_last_payment() {
+    let (stage, dir) = (chosen_network().await, TempDir::new().unwrap());
+    Wallet::create(dir.path().join("wallet")).unwrap();
+    shell(&dir, "sed -i 's/ / 9/' wallet/identity");
+    let mut wallet = Wallet::open(stage.client.clone(), key(), dir.path().join("wallet")).unwrap();
+    let Payment::Paid(paid) = outcome(async || wallet.pay("k", b"1").await).await else { panic!() };
+    // As if it had been paid long ago.
+    let draft = stage.client.draft(b"1", Duration::ZERO);
+    let old = TransactionDraft { expiry_ms: 1, salt: paid.transaction.salt(), ..draft };
+    fs::write(dir.path().join("wallet/6b.0.lktx"), old.sign(&key()).bytes()).unwrap();
+    shell(&dir, "mv wallet old && cp -a old wallet");
+    wallet.lifetime = Duration::from_secs(2);
+    assert_eq!(begin_search(&stage, &wallet, &dir).await.1, 0);
 }
 
 /// Calls until the outcome is known.

@@ -8,11 +8,14 @@ use std::{
     time::{Duration, SystemTime},
 };
 
+use larkspur_proof::NetworkId;
 use sha2::{Digest, Sha256};
 use tempfile::NamedTempFile;
 
 use super::directory::{MARK, create, unless};
 
+/// With an origin, it names the record that this origin began with a missing tally.
+pub const REMOVED: &str = "removed.";
 const IDENTITY: &str = "identity";
 const TALLY: &str = "tally";
 
@@ -40,18 +43,21 @@ impl Identity {
         Err(damaged(&dir.join(IDENTITY)))
     }
 
-    /// Gives a directory an identity, unless another caller just has. Unless it `is_new`, it may be
-    /// a backup from before its first use, and then gets the id that it had.
-    pub fn give(dir: &Path, is_new: bool) -> io::Result<Self> {
-        let made = unix(fs::metadata(dir.join(MARK))?.modified());
-        let mut id = hex::encode(rand::random::<[u8; 16]>());
-        let name = hex::encode(Sha256::digest(format!("{} {}", made.as_secs(), dir.display())));
-        if !is_new && let Ok(noted) = notes().and_then(|it| create(&it, &name, id.as_bytes())) {
-            id = hex::decode(noted).ok().filter(|it| it.len() == 16).map_or(id, hex::encode);
-        }
+    /// Gives a directory an identity, unless another caller just has. Only `create` gives no `network`.
+    /// Any other directory may be a backup from before its first use, and gets the identity that this
+    /// machine has given in that place on that network.
+    pub fn give(dir: &Path, network: Option<NetworkId>) -> io::Result<Self> {
+        let made = unix(fs::metadata(dir.join(MARK))?.modified()).min(unix(Ok(SystemTime::now())));
+        let new = format!("{} {}", hex::encode(rand::random::<[u8; 16]>()), made.as_millis());
+        let noted = network.and_then(|network| {
+            let name = hex::encode(Sha256::digest(format!("{network} {}", dir.display())));
+            let noted =
+                String::from_utf8(create(&notes().ok()?, &name, new.as_bytes()).ok()?).ok()?;
+            let (id, made_ms) = noted.split_once(' ')?;
+            (hex::decode(id).ok()?.len() == 16 && made_ms.parse::<u64>().is_ok()).then_some(noted)
+        });
         create(dir, TALLY, b"")?;
-        let origin = origin_of(dir)?;
-        let ours = format!("{id} {} {origin}\n", made.as_millis());
+        let ours = format!("{} {}\n", noted.unwrap_or(new), origin_of(dir, &dir.join(TALLY))?);
         Self::parse(dir, &create(dir, IDENTITY, ours.as_bytes())?)
     }
 
@@ -69,9 +75,12 @@ impl Identity {
         if unless(&[ErrorKind::NotFound], fs::metadata(&path))?.is_none_or(|it| it.len() < noted) {
             let new = NamedTempFile::with_suffix_in(".tmp", dir)?;
             new.as_file().set_len(noted)?;
+            if !path.try_exists()? {
+                create(dir, &format!("{REMOVED}{}", origin_of(dir, new.path())?), b"")?;
+            }
             new.persist(&path)?;
         }
-        origin_of(dir)
+        origin_of(dir, &path)
     }
 
     /// Counts a sending, so that every earlier state of the directory is behind this machine's note.
@@ -109,12 +118,12 @@ fn notes() -> io::Result<PathBuf> {
 }
 
 /// A copied file has another inode or time of birth. A hard link has neither, but is in another directory.
-fn origin_of(dir: &Path) -> io::Result<String> {
+fn origin_of(dir: &Path, tally: &Path) -> io::Result<String> {
     #[cfg(unix)]
     let inode = std::os::unix::fs::MetadataExt::ino;
     #[cfg(not(unix))]
     let inode = |_: &fs::Metadata| 0;
-    let (tally, dir) = (fs::metadata(dir.join(TALLY))?, fs::metadata(dir)?);
+    let (tally, dir) = (fs::metadata(tally)?, fs::metadata(dir)?);
     Ok(format!("{}-{}-{}", inode(&dir), inode(&tally), unix(tally.created()).as_millis()))
 }
 

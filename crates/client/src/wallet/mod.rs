@@ -112,7 +112,7 @@ impl Wallet {
     /// start: in the place of a wallet that is lost or not mounted, a new one pays every key again.
     pub fn create(directory: impl AsRef<Path>) -> io::Result<()> {
         Directory::make(directory.as_ref())?;
-        Identity::give(directory.as_ref(), true).map(drop)
+        Identity::give(directory.as_ref(), None).map(drop)
     }
 
     /// Opens the directory in which it remembers payments, which [`Self::create`] has made.
@@ -273,12 +273,21 @@ impl Wallet {
     ) -> Result<Transaction, WalletError> {
         self.exchange_closings().await?;
         let newest = || self.client.network.certificates.newest();
-        let fits = |it: &Committee| payload.len() <= it.parameters().max_payload_bytes as usize;
+        let lifetime = self.lifetime_by(via);
+        let lasts = |it: &Committee| lifetime.as_millis() <= it.parameters().max_lifetime_ms.into();
+        let fits = |it: &Committee| {
+            payload.len() <= it.parameters().max_payload_bytes as usize && lasts(it)
+        };
         if !fits(&newest()) {
             // The limit may have been raised. If nobody answers, nothing is signed beyond the known one.
             _ = timeout_at(deadline, self.client.network.ask_everyone(fits)).await;
         }
-        let draft = self.client.draft(payload, self.lifetime_by(via));
+        if !lasts(&newest()) {
+            return Err(
+                Flaw::Malformed("the lifetime is over the network's max_lifetime_ms").into()
+            );
+        }
+        let draft = self.client.draft(payload, lifetime);
         let signed = TransactionDraft { via, salt, ..draft }.sign(&self.sender);
         Ok(signed.check_fits(&newest()).map(|()| signed)?)
     }

@@ -1,17 +1,29 @@
 //! A copy of a wallet finds in the log what it lacks, before it begins anything (rule 10).
 
-use std::{collections::BTreeMap, io};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+};
 
 use larkspur_api::{Code, Refusal};
 use larkspur_proof::Transaction;
+use sha2::{Digest, Sha256};
 use tokio::time::{Instant, timeout_at};
 
 use super::{
     Wallet,
-    identity::{Identity, damaged},
-    transaction_name,
+    identity::{Identity, REMOVED, damaged},
+    parse_name, stem,
 };
 use crate::{certificates::off_thread, network::now_ms};
+
+const CHECKSUM_BYTES: usize = 64;
+/// This many attempts are read to choose the start of a search, even after the deadline.
+const MIN_ATTEMPTS_READ: usize = 100;
+
+fn with_checksum(lines: &[u8]) -> Vec<u8> {
+    [lines, hex::encode(Sha256::digest(lines)).as_bytes()].concat()
+}
 
 /// Finds are grouped, so that a search writes few files, and a payment reads few of the finds.
 fn found_stem(salt: u64) -> String {
@@ -25,8 +37,10 @@ impl Wallet {
         deadline: Instant,
     ) -> io::Result<Result<Identity, Refusal>> {
         let (dir, sender) = (self.files.path().to_owned(), self.sender.public());
+        let network = Some(self.client.committee().network());
         let (origin, identity) = off_thread(move || {
-            let identity = Identity::read(&dir)?.map_or_else(|| Identity::give(&dir, false), Ok)?;
+            let identity =
+                Identity::read(&dir)?.map_or_else(|| Identity::give(&dir, network), Ok)?;
             identity.origin(&dir).map(|origin| (origin, identity))
         })
         .await?;
@@ -35,14 +49,19 @@ impl Wallet {
         if origin == identity.first_origin || self.files.read(&whole).await?.is_some() {
             return Ok(Ok(identity));
         }
-        let (from_ms, until_ms) = self.gap(&copy, identity.made_ms).await?;
-        let why = match timeout_at(deadline, self.client.sent_by(sender, from_ms, until_ms)).await {
-            Ok(Ok(sent)) => {
+        let sent = match self.gap(&copy, &identity, deadline).await? {
+            Some((from_ms, until_ms)) => {
+                timeout_at(deadline, self.client.sent_by(sender, from_ms, until_ms)).await.ok()
+            }
+            None => None,
+        };
+        let why = match sent {
+            Some(Ok(sent)) => {
                 self.save_found(&sent).await?;
                 return self.files.create(&whole, b"").await.map(|_| Ok(identity));
             }
-            Ok(Err(error)) => format!("has failed ({error})"),
-            Err(_) => "has not ended yet".into(),
+            Some(Err(error)) => format!("has failed ({error})"),
+            None => "has not ended yet".into(),
         };
         let why = format!(
             "this wallet is a copy, and its search of the log for payments that it lacks {why}. \
@@ -58,7 +77,7 @@ impl Wallet {
             groups.entry(found_stem(it.salt())).or_default().extend(line.as_bytes());
         }
         for (stem, lines) in groups {
-            let mut number = 0;
+            let (lines, mut number) = (with_checksum(&lines), 0);
             while self.files.create(&format!("{stem}.{number}"), &lines).await? != lines {
                 number += 1;
             }
@@ -72,6 +91,9 @@ impl Wallet {
         for number in 0.. {
             let name = format!("{}.{number}", found_stem(salt));
             let Some(saved) = self.files.read(&name).await? else { break };
+            if saved != with_checksum(&saved[..saved.len().saturating_sub(CHECKSUM_BYTES)]) {
+                return Err(damaged(&self.files.path_of(&name)));
+            }
             let text = String::from_utf8_lossy(&saved);
             if let Some(found) = text.lines().find_map(|it| it.strip_prefix(&prefix)) {
                 return hex::decode(found)
@@ -82,36 +104,75 @@ impl Wallet {
         Ok(None)
     }
 
-    /// The time in which the directory may lack payments. The first caller decides.
-    async fn gap(&self, name: &str, made_ms: u64) -> io::Result<(u64, u64)> {
+    /// The time in which the directory may lack payments, unless the deadline comes first. The first
+    /// caller decides.
+    async fn gap(
+        &self,
+        name: &str,
+        identity: &Identity,
+        deadline: Instant,
+    ) -> io::Result<Option<(u64, u64)>> {
         let saved = match self.files.read(name).await? {
             Some(saved) => saved,
-            None => self.files.create(name, self.measure_gap(made_ms).await?.as_bytes()).await?,
+            None => match self.measure_gap(identity, deadline).await? {
+                Some(gap) => self.files.create(name, gap.as_bytes()).await?,
+                None => return Ok(None),
+            },
         };
         let parse = || {
             let (from_ms, until_ms) = str::from_utf8(&saved).ok()?.trim().split_once(' ')?;
             from_ms.parse().ok().zip(until_ms.parse().ok())
         };
-        parse().ok_or_else(|| damaged(&self.files.path_of(name)))
+        parse().map(Some).ok_or_else(|| damaged(&self.files.path_of(name)))
     }
 
-    async fn measure_gap(&self, mut newest_ms: u64) -> io::Result<String> {
-        // An attempt without a proof may have been dated by a wrong clock.
-        for name in self.files.names().await? {
-            if let Some(attempt) = name.strip_suffix(".proof")
-                && let Some(saved) = self.files.read(&transaction_name(attempt)).await?
-                && let Ok(Some(paid)) = self.decode(attempt, saved)
-                && paid.sender() == self.sender.public()
-            {
-                newest_ms = newest_ms.max(paid.id().expiry_ms());
-            }
-        }
+    async fn measure_gap(
+        &self,
+        identity: &Identity,
+        deadline: Instant,
+    ) -> io::Result<Option<String>> {
         self.exchange_closings().await?;
+        // This machine's clock may be slow, and the limit may have been raised since the copy was made.
+        let Ok(present_ms) = timeout_at(deadline, self.client.present_ms()).await else {
+            return Ok(None);
+        };
+        let now_ms = present_ms.max(now_ms());
         let limit_ms: u64 =
             self.client.network.certificates.newest().parameters().max_lifetime_ms.into();
+        let from_ms =
+            self.last_whole_ms(identity, deadline).await?.min(now_ms).saturating_sub(limit_ms);
         // A lost attempt may have had any lifetime that the network allows.
-        let until_ms = now_ms() + limit_ms;
-        Ok(format!("{} {until_ms}\n", newest_ms.min(now_ms()).saturating_sub(limit_ms)))
+        Ok(Some(format!("{from_ms} {}\n", now_ms + limit_ms)))
+    }
+
+    /// The latest expiry of a payment that was begun while the directory lacked none. An earlier
+    /// one only lengthens the search, so it stops reading at the deadline.
+    async fn last_whole_ms(&self, identity: &Identity, deadline: Instant) -> io::Result<u64> {
+        let (names, sender) =
+            (BTreeSet::from_iter(self.files.names().await?), self.sender.public());
+        let mut newest_ms = None;
+        // Before its owner removed the tally, it may have paid as an unnoticed copy.
+        let is_unsearched = |origin| !names.contains(&format!("copy.{origin}.{sender}.whole"));
+        if names.iter().filter_map(|it| it.strip_prefix(REMOVED)).any(is_unsearched) {
+            return Ok(identity.made_ms);
+        }
+        let attempts = names.iter().rev().filter_map(|it| Some((it, parse_name(it)?)));
+        for (read, (name, (key, number))) in Vec::from_iter(attempts).into_iter().enumerate() {
+            if read >= MIN_ATTEMPTS_READ && Instant::now() >= deadline {
+                break;
+            }
+            let attempt = stem(&key, number);
+            // An attempt without a proof may have been dated by a wrong clock. One with another salt is
+            // from 0.2.0, which notices no copy.
+            if names.contains(&format!("{attempt}.proof"))
+                && let Some(saved) = self.files.read(name).await?
+                && let Ok(Some(paid)) = self.decode(&attempt, saved)
+                && (paid.sender(), paid.salt()) == (sender, identity.salt(&key))
+            {
+                newest_ms = newest_ms.max(Some(paid.id().expiry_ms()));
+            }
+        }
+        Ok(newest_ms.unwrap_or(identity.made_ms))
     }
 
     pub(super) async fn count_sending(&self) -> io::Result<()> {

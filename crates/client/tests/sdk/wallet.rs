@@ -64,10 +64,13 @@ pub async fn stage() -> Stage {
     stage
 }
 
-/// The same in a second epoch, which doubles the limit on payloads. The ledger has the closing proof.
+/// The same in a second epoch, which doubles two limits. The ledger has the closing proof.
 async fn stage_after_a_change() -> Stage {
     let mut stage = stage().await;
-    let next = stage.fixture.successor(0..4, |file| file.parameters.max_payload_bytes *= 2);
+    let next = stage.fixture.successor(0..4, |file| {
+        file.parameters.max_payload_bytes *= 2;
+        file.parameters.max_lifetime_ms *= 2;
+    });
     let mut known = Committees::from(stage.fixture.committee.clone());
     known.learn(&ClosingProof::of(&stage.chain.close(&next)).unwrap()).unwrap();
     let closings = Routes::from(epochs::router(move || Arc::new(known.clone())));
@@ -291,4 +294,41 @@ async fn a_stream_names_the_predecessor_of_a_payload_within_a_raised_limit() {
     let (mut stream, _) = client.stream(Duration::from_secs(200));
     let [first, second] = [(); 2].map(|()| stream.sign(&vec![0; 100_000], &stage.fixture.sender));
     assert_eq!(second.after(), Some(*first.id()));
+}
+
+#[tokio::test]
+async fn a_new_process_signs_with_any_lifetime_that_the_network_allows_and_no_other() {
+    let (stage, dir) = (stage_after_a_change().await, new_directory());
+    let limit_ms = 2 * u64::from(stage.fixture.committee.parameters().max_lifetime_ms);
+    let mut wallet = wallet(&stage.fixture, stage.options, dir.path());
+    wallet.lifetime = Duration::from_millis(limit_ms + 1);
+    let refused = wallet.pay("order", b"5").await;
+    assert!(matches!(refused, Err(WalletError::Invalid(_))), "{refused:?}");
+    assert!(wallet.unfinished().await.unwrap().is_empty());
+    wallet.lifetime = Duration::from_millis(limit_ms * 3 / 4);
+    assert!(matches!(wallet.pay("order", b"5").await, Ok(Payment::Paid(_))));
+}
+
+#[tokio::test]
+async fn a_copy_takes_the_time_and_the_greatest_lifetime_from_the_network() {
+    let (stage, original) = (stage_after_a_change().await, new_directory());
+    let limit_ms = 2 * u64::from(stage.fixture.committee.parameters().max_lifetime_ms);
+    // So this machine's clock is ten minutes slow.
+    stage.chain.certify_after(600_000, &[]);
+    let present_ms = stage.chain.batches.borrow().last().unwrap().header().log_time_ms;
+    let copy = TempDir::new().unwrap();
+    for name in ["larkspur-wallet", "identity", "tally"] {
+        fs::copy(original.path().join(name), copy.path().join(name)).unwrap();
+    }
+    let options = Options { deadline: Duration::from_millis(500), ..stage.options };
+    let wallet = wallet(&stage.fixture, options, copy.path());
+    let gap = loop {
+        assert!(matches!(wallet.cancel("order").await, Ok(Payment::Unknown { .. })));
+        let mut files = fs::read_dir(&copy).unwrap().map(Result::unwrap);
+        if let Some(gap) = files.find(|it| it.file_name().to_string_lossy().starts_with("copy.")) {
+            break fs::read_to_string(gap.path()).unwrap();
+        }
+    };
+    let until_ms: u64 = gap.trim().split_once(' ').unwrap().1.parse().unwrap();
+    assert!(until_ms >= present_ms + limit_ms, "the search ends too early");
 }

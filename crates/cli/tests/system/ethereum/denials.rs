@@ -7,19 +7,21 @@ use std::{
 
 use http_body_util::{BodyExt, Full};
 use larkspur_api::v1::{Standing, standing::Proof};
-use larkspur_client::{Client, Code, EthereumNode, Fate, Forced, Key, Options};
+use larkspur_client::{Client, Code, EthereumNode, Fate, Forced, Key, Options, Outcome};
 use larkspur_ethereum::Ethereum;
 use larkspur_follower::{Config, Follower};
+use larkspur_harness::faults::{Action, Target};
 use larkspur_proof::{
     Committee, FinalRound, ForcedReceipt, Position, Round, TransactionDraft, Via, codec::Codec,
 };
 use prost::Message;
+use serde_json::json;
 use tokio::net::TcpListener;
 
 use super::{
     bare::Bare,
     faults::{chain, final_round},
-    node::Node,
+    node::{Node, quantity},
     on_ethereum,
 };
 use crate::stage::{Stage, seats, until, within};
@@ -210,4 +212,29 @@ async fn forcing_a_settled_transaction_after_its_expiry_gives_its_settlement_pro
     assert!(is_proved, "{again:?}");
     let refusal = within("it ends", stage.client.force(&unsent)).await.unwrap_err();
     assert_eq!(refusal.code(), Some(Code::Expired));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn forcing_after_the_expiry_gives_no_void_slot_and_calls_nothing_confirmed_expired() {
+    let mut stage = Stage::start(on_ethereum(1)).await;
+    let [twice, unsettled] = [b"1", b"2"]
+        .map(|it| stage.client.draft(it, Duration::from_secs(30)).sign(&stage.till.key));
+    assert!(matches!(stage.client.submit(twice.clone()).await, Outcome::Confirmed(_)));
+    within("it has a slot", stage.client.force(&twice)).await.unwrap();
+    within("it settles", stage.client.wait_settled(Key::Id(*twice.id()))).await.unwrap();
+    stage.cluster.kill_ledger().await;
+    assert!(matches!(stage.client.submit(unsettled.clone()).await, Outcome::Confirmed(_)));
+    let expiry = Duration::from_millis(unsettled.id().expiry_ms() + 1_000);
+    until("both have expired", async || {
+        let head = chain(&stage).call("eth_getBlockByNumber", json!(["latest", false])).await;
+        let time = Duration::from_secs(quantity(&head.unwrap()["timestamp"]));
+        time.min(UNIX_EPOCH.elapsed().unwrap()) > expiry
+    })
+    .await;
+    let refusal = within("it ends", stage.client.force(&unsettled)).await.unwrap_err();
+    assert_eq!(refusal.code(), Some(Code::AlreadySequenced));
+    stage.cluster.apply(Action::Restart, Target::Ledger).await.unwrap();
+    within("it is served", stage.client.wait_settled(Key::Id(*twice.id()))).await.unwrap();
+    let again = within("it ends", stage.client.force(&twice)).await;
+    assert!(matches!(again, Ok(Forced::Settled(_))), "{again:?}");
 }

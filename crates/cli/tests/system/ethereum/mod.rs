@@ -7,6 +7,7 @@ mod custody;
 mod denials;
 mod epochs;
 mod faults;
+mod finality;
 mod known_issues;
 mod node;
 mod posting;
