@@ -1,6 +1,8 @@
 """The client against `larkspur dev --ledger ethereum`."""
 
 import asyncio
+import json
+import socket
 import time
 from contextlib import aclosing
 from dataclasses import replace
@@ -11,6 +13,7 @@ from conftest import ON_ETHEREUM, run_dev
 from larkspur import (
     Client,
     Dead,
+    ForcedProof,
     Invalid,
     NotYetKnown,
     Options,
@@ -19,6 +22,7 @@ from larkspur import (
     Verifier,
     Wallet,
 )
+from larkspur._ethereum import EthereumNode
 
 KEY = SenderKey.generate()
 TIMEOUT_S = 120
@@ -94,3 +98,61 @@ async def test_a_wallet_keeps_the_ledgers_proof_and_a_merchant_checks_it_with_a_
         assert await client.verify_payment(paid.proof.encoded, **expected) == paid
     async with Client(chain.committee) as without_node:
         assert await Wallet(without_node, KEY, tmp_path).cancel("k") == paid
+
+
+async def force(client, transaction):
+    """Sends it to the contract from the chain's last account, as an Ethereum wallet would."""
+    data, node = transaction.encoded, client._node
+    call = {
+        "from": (await node._ask("eth_accounts"))[-1],
+        "to": client.committee.contract.address,
+        "gas": "0x100000",
+        "data": f"0x4965c9d5{32:064x}{len(data):064x}{data.hex()}{'00' * (-len(data) % 32)}",
+    }
+    await node._ask("eth_sendTransaction", call)
+
+
+@pytest.mark.parametrize("lie", ["not_found", "pruned", "silence"])
+async def test_a_follower_cannot_withhold_a_forced_proof(chain, monkeypatch, lie):
+    async def refuse(*_):
+        raise Refusal(lie, lie)
+
+    def post_with_a_limit(node, body, post=EthereumNode._post):
+        if '"eth_getLogs"' in body:
+            (wanted,) = json.loads(body)["params"]
+            if wanted["fromBlock"] != wanted["toBlock"]:
+                return b'{"error": {"code": -32602, "message": "the range is too long"}}'
+        return post(node, body)
+
+    monkeypatch.setattr(EthereumNode, "_post", post_with_a_limit)
+    if lie != "silence":
+        monkeypatch.setattr(Client, "_call_ledger", refuse)
+    exits = [KEY.sign(chain.committee, b"exit", ledger_only=True) for _ in range(3)]
+    with socket.create_server(("127.0.0.1", 0)) as silent:
+        url = f"http://127.0.0.1:{silent.getsockname()[1]}"
+        options = Options(ethereum_url=chain.ethereum_url, ledger_url=url)
+        async with asyncio.timeout(TIMEOUT_S), Client(chain.committee, options) as client:
+            for each in exits:
+                await force(client, each)
+            for each in exits:
+                proof = (await client.wait_fate(each)).proof
+                assert isinstance(proof, ForcedProof) and proof.id == each.id
+                assert await client.verify(proof.encoded) == proof
+
+
+async def test_a_void_slot_is_not_given_for_a_settled_payment(chain, monkeypatch):
+    async def deny(*_):
+        raise Refusal("not_found", "it is unknown")
+
+    options = Options(ethereum_url=chain.ethereum_url)
+    async with asyncio.timeout(TIMEOUT_S), Client(chain.committee, options) as client:
+        payment = KEY.sign(chain.committee, b"pay")
+        later = KEY.sign(chain.committee, b"exit", ledger_only=True)
+        await client.wait_settled((await client.submit(payment)).preconfirmation)
+        for each in (payment, later):
+            await force(client, each)
+        await client.wait_settled(later.id)
+        monkeypatch.setattr(Client, "_call_ledger", deny)
+        assert isinstance(await client.inclusion(later.id), ForcedProof)
+        with pytest.raises(Refusal, match="catching_up"):
+            await client.inclusion(payment.id)

@@ -9,10 +9,10 @@ from unittest.mock import AsyncMock
 import pytest
 from conftest import vector
 
-from larkspur import Client, Dead, Refusal, SenderKey, Settled
+from larkspur import Client, Dead, Position, Refusal, SenderKey, Settled
 from larkspur._chain import Batch
 from larkspur._encoding import decode
-from larkspur._search import LogSearch
+from larkspur._search import LogSearch, _Search, _Subject
 
 KEY = SenderKey.generate()
 
@@ -89,3 +89,10 @@ async def test_searches_that_take_turns_do_not_evict_each_other(monkeypatch):
     for minute in [*range(17)] * 2:
         await find(minute)
     assert begin.await_count == 18
+
+
+def test_a_position_in_the_log_displaces_a_forced_slot_that_was_read_before():
+    search, transaction = _Search(_Subject(KEY.public, range(1))), SimpleNamespace(id=b"id")
+    for round_ in (2, 1, 2):
+        search.add(Position(round_, 0), transaction)
+    assert search.found == {b"id": Position(1, 0)}

@@ -31,6 +31,7 @@ from larkspur import (
     Verifier,
     Wallet,
 )
+from larkspur._identity import Identity
 
 KEY = SenderKey(bytes([7] * 32))
 
@@ -348,9 +349,9 @@ async def begin_search(client, key, dir):
     return gap, from_ms
 
 
-async def shorten_search(client, dir):
+async def shorten_search(client, dir, key=KEY):
     """Nothing is in flight, so the test need not wait for five minutes."""
-    gap, from_ms = await begin_search(client, KEY, dir)
+    gap, from_ms = await begin_search(client, key, dir)
     gap.write_text(f"{from_ms} {time.time_ns() // 1_000_000 + 1_000}\n")
 
 
@@ -426,6 +427,49 @@ async def test_a_payment_by_the_last_release_does_not_shorten_the_search(it):
     assert isinstance(await outcome(Wallet(it.client, KEY, copy).pay, "k", b"1"), Paid)
     _, from_ms = await begin_search(it.client, KEY, copy)
     assert from_ms <= made_ms - it.client.committee.parameters.max_lifetime_ms
+
+
+async def test_a_wallet_that_was_made_by_a_fast_clock_searches_from_its_last_payment(it):
+    identity = it.dir / "identity"
+    identity.write_text(identity.read_text().replace(" ", " 9", 1))
+    salt = (await outcome(it.wallet.pay, "k", b"1")).transaction.salt
+    # As if it had been paid long ago.
+    old = KEY.sign(it.client.committee, b"1", expiry_ms=1, salt=salt)
+    (it.dir / "6b.0.lktx").write_bytes(old.encoded)
+    _, from_ms = await begin_search(it.client, KEY, Path(shutil.copytree(it.dir, f"{it.dir}-copy")))
+    assert from_ms == 0
+
+
+async def test_a_large_copy_stops_reading_its_attempts_at_the_deadline(it, monkeypatch):
+    dir, read = Path(shutil.copytree(it.dir, f"{it.dir}-copy")), []
+    for number in range(500):
+        for suffix in ("lktx", "proof"):
+            (dir / f"{str(number).encode().hex()}.0.{suffix}").touch()
+    monkeypatch.setattr(
+        Path, "read_bytes", lambda file, real=Path.read_bytes: read.append(file) or real(file)
+    )
+    wallet = Wallet(it.client, KEY, dir)
+    await wallet._gap("copy", Identity.read(wallet._files), deadline=0)
+    assert len(read) < 200
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.RaisesExc(AssertionError, match="it was paid"))
+async def test_known_issue_in_a_copy_another_sender_cancels_a_paid_key(it):
+    dir, other = Path(shutil.copytree(it.dir, f"{it.dir}-copy")), SenderKey.generate()
+    assert isinstance(await outcome(it.wallet.pay, "k", b"1"), Paid)
+    await shorten_search(it.client, dir, other)
+    assert isinstance(await outcome(Wallet(it.client, other, dir).cancel, "k"), Paid), "it was paid"
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.RaisesExc(AssertionError, match="it was paid"))
+async def test_known_issue_without_its_note_a_wallet_misses_a_snapshot(it, monkeypatch):
+    # No directory can be made under a file.
+    monkeypatch.setenv("XDG_STATE_HOME", str(it.dir / "identity"))
+    assert isinstance(await outcome(it.wallet.pay, "k", b"1"), Paid)
+    (it.dir / "tally").write_bytes(b"")
+    for file in it.dir.glob("6b.*"):
+        file.unlink()
+    assert await it.wallet.cancel("k") != Cancelled(), "it was paid"
 
 
 async def test_damage_to_what_a_search_has_found_is_an_error(it):

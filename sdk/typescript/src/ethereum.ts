@@ -4,11 +4,19 @@ import { bytesToHex, concatBytes, hexToBytes } from "@noble/hashes/utils.js";
 
 import { request } from "#runtime";
 
-import { type Json, readJson } from "./http.js";
+import { type Json, readLargeJson } from "./http.js";
 import { decode, type Hex } from "./proof/codec.js";
 import type { Contract } from "./proof/committee-file.js";
 import { Committees, type Trusted } from "./proof/epochs.js";
-import { type FinalRound, readFinalRound } from "./proof/settlement.js";
+import { Position } from "./proof/position.js";
+import {
+  encodeForcedProof,
+  type FinalRound,
+  type Inbox,
+  type LedgerProof,
+  readFinalRound,
+  verifyInbox,
+} from "./proof/settlement.js";
 import type { Transaction } from "./proof/transaction.js";
 import { Refusal } from "./refusal.js";
 import { sleep } from "./time.js";
@@ -23,6 +31,8 @@ const [ROUND_DIGEST, NEWEST_ROUND, SLOT_OF, FORCE] = [
 /** That of `closedInBlock(uint64)`, and the topic of `Closed(uint64,bytes)`. */
 const CLOSED_IN_BLOCK = "590d34b7";
 const CLOSED = "0x973518273bd54055e8cb28911d6081895c6662436e5d1b7672f85d700f26ed3b";
+/** The topic of `Forced(uint64,uint32,bytes)`. */
+const FORCED = "0x1317fe0dd8adc5ea463b279088e28c9bfb3d0a2f21d93afdd363d2dbf5e227e5";
 /** The errors with which providers limit the rate. The pauses before a call is repeated grow by a step. */
 const [RATE_LIMITS, MAX_RETRIES, RETRY_STEP_MS] = [[429, -32005], 7, 250];
 const WORD_BYTES = 32;
@@ -53,17 +63,35 @@ interface Later {
 /** The node has answered, but not with what was asked for. */
 class NoResult extends Refusal {}
 
-function roundIn(answer: Uint8Array): FinalRound | undefined {
+/** A forced slot in a finalized block. */
+export interface Forced {
+  /** It comes once the round is final too. */
+  readonly proof?: LedgerProof;
+  /** The settled head has passed it and it may be void, so only the log has the position. */
+  readonly isSuperseded: boolean;
+}
+
+function numberAt(answer: Uint8Array, index: number): number {
+  return Number(`0x${bytesToHex(answer.subarray(index * WORD_BYTES, (index + 1) * WORD_BYTES))}`);
+}
+
+function encodedRoundIn(answer: Uint8Array): Uint8Array | undefined {
   const header = answer.subarray(2 * WORD_BYTES, 2 * WORD_BYTES + ROUND_HEADER_BYTES);
-  if (header.length < ROUND_HEADER_BYTES) return undefined;
-  return decode(concatBytes(header, new Uint8Array(64)), readFinalRound);
+  return header.length < ROUND_HEADER_BYTES ? undefined : concatBytes(header, new Uint8Array(64));
+}
+
+/** It follows its slot's offset, an offset in the event, and its length. */
+function transactionIn(event: Uint8Array): Uint8Array {
+  return event.subarray(3 * WORD_BYTES, 3 * WORD_BYTES + numberAt(event, 2));
 }
 
 /** Every answer is as of the node's finalized block. */
 export class EthereumNode {
   readonly #url: string;
+  #lastInbox: [inbox: Inbox, encodedRound: Uint8Array] | undefined;
 
   private constructor(
+    readonly committees: Committees,
     readonly contract: Contract,
     url: string,
   ) {
@@ -73,7 +101,7 @@ export class EthereumNode {
   /** `undefined` without a URL, or if the network has the stand-in ledger. */
   static of(committees: Committees, url: string | undefined): EthereumNode | undefined {
     const { contract } = committees.pinned.ledger;
-    return contract && url !== undefined ? new EthereumNode(contract, url) : undefined;
+    return contract && url !== undefined ? new EthereumNode(committees, contract, url) : undefined;
   }
 
   /** Throws `catching_up` if the round is not final at this node, which blames nobody. */
@@ -92,7 +120,8 @@ export class EthereumNode {
   async newest(signal: AbortSignal, finalized?: Json): Promise<FinalRound | undefined> {
     const words = [2, NEWEST_ROUND_WORDS];
     const [answer, later] = await this.#callFrom(finalized, NEWEST_ROUND, words, signal);
-    const newest = roundIn(answer);
+    const encoded = encodedRoundIn(answer);
+    const newest = encoded && decode(encoded, readFinalRound);
     return later && newest ? this.#searchNewest(later, newest, signal) : newest;
   }
 
@@ -101,6 +130,39 @@ export class EthereumNode {
     const block = await this.#block("finalized", signal);
     const [slot] = await this.#callFrom(block, SLOT_OF + id.slice(-2 * WORD_BYTES), [2], signal);
     return !slot.some(Boolean) && ((await this.newest(signal, block))?.round ?? 0n) >= round;
+  }
+
+  /** What the contract alone proves of a transaction, if that has a forced slot. */
+  async forced(id: Hex, signal: AbortSignal): Promise<Forced | undefined> {
+    // Behind one URL there may be several nodes, so the slot and the head are of one block.
+    const block = await this.#block("finalized", signal);
+    const [slot] = await this.#callFrom(block, SLOT_OF + id.slice(-2 * WORD_BYTES), [2], signal);
+    const [round, offset] = [BigInt(numberAt(slot, 0)), numberAt(slot, 1)];
+    if (!round) return undefined;
+    const newest = await this.newest(signal, block);
+    if (!newest || newest.round < round) return { isSuperseded: false };
+    if (this.#lastInbox?.[0].round.round !== round)
+      this.#lastInbox = await this.#inbox(block, round, signal);
+    const [[inbox, encodedRound], position] = [this.#lastInbox, new Position(round, offset)];
+    const found = inbox.transactions[offset];
+    if (found?.id !== id) return undefined;
+    return {
+      proof: { id, position, bytes: encodeForcedProof(encodedRound, inbox, offset) },
+      isSuperseded: newest.settledHead.compare(position) > 0 && !found.ledgerOnly,
+    };
+  }
+
+  /** A final round and what it forced, from the contract's events. */
+  async #inbox(block: Json, round: bigint, signal: AbortSignal): Promise<[Inbox, Uint8Array]> {
+    const ask = async (selector: Hex, round: bigint) =>
+      (await this.#callFrom(block, selector + word(round), [1], signal))[0];
+    const first = numberAt(await ask(CLOSED_IN_BLOCK, round - 1n), 0);
+    const last = numberAt(await ask(CLOSED_IN_BLOCK, round), 0);
+    const digest = bytesToHex(await ask(ROUND_DIGEST, round));
+    const closed = await this.#closed(round, last, digest, signal);
+    const events = await this.#events(FORCED, round, first, last, signal);
+    const forced = events.sort((a, b) => numberAt(a, 0) - numberAt(b, 0)).map(transactionIn);
+    return [verifyInbox(this.committees, concatBytes(closed, ...forced), digest), closed];
   }
 
   /**
@@ -129,7 +191,7 @@ export class EthereumNode {
   /** The block that closed `round`, or 0 unless that is final. */
   async #finalClose(later: Later, round: bigint, signal: AbortSignal): Promise<number> {
     const answer = await this.#call(CLOSED_IN_BLOCK + word(round), later.block, [1], signal);
-    const number = Number(`0x${bytesToHex(answer)}`);
+    const number = numberAt(answer, 0);
     return number <= later.finalNumber ? number : 0;
   }
 
@@ -149,12 +211,47 @@ export class EthereumNode {
     if (round === 0n) return undefined;
     if (round === last.round) return last;
     const digest = await this.#call(ROUND_DIGEST + word(round), later.block, [1], signal);
-    const [block, topics] = [`0x${closedIn.toString(16)}`, [CLOSED, `0x${word(round)}`]];
-    const filter = { address: this.contract.address, topics, fromBlock: block, toBlock: block };
-    const data = ((await this.#ask("eth_getLogs", [filter], signal)) as Json[])[0]?.data ?? "0x";
-    const found = roundIn(hexToBytes(String(data).slice(2)));
-    if (found?.digest === bytesToHex(digest)) return found;
+    return decode(await this.#closed(round, closedIn, bytesToHex(digest), signal), readFinalRound);
+  }
+
+  /** The encoded round, from the event of its close. */
+  async #closed(
+    round: bigint,
+    block: number,
+    digest: Hex,
+    signal: AbortSignal,
+  ): Promise<Uint8Array> {
+    for (const event of await this.#events(CLOSED, round, block, block, signal)) {
+      const encoded = encodedRoundIn(event);
+      if (encoded && decode(encoded, readFinalRound).digest === digest) return encoded;
+    }
     throw new Refusal("unreachable", `The Ethereum node lacks the event of round ${round}.`);
+  }
+
+  /** The data of a round's events in these blocks. A range or an answer that is too long is halved. */
+  async #events(
+    topic: string,
+    round: bigint,
+    first: number,
+    last: number,
+    signal: AbortSignal,
+  ): Promise<Uint8Array[]> {
+    const [fromBlock, toBlock] = [first, last].map((it) => `0x${it.toString(16)}`);
+    const filter = {
+      address: this.contract.address,
+      topics: [topic, `0x${word(round)}`],
+      fromBlock,
+      toBlock,
+    };
+    try {
+      const events = (await this.#ask("eth_getLogs", [filter], signal)) as Json[];
+      return events.map(({ data }) => hexToBytes(String(data).slice(2)));
+    } catch (error) {
+      if (!(error instanceof Refusal) || signal.aborted || !(first < last)) throw error;
+    }
+    const middle = Math.floor((first + last) / 2);
+    const earlier = await this.#events(topic, round, first, middle, signal);
+    return earlier.concat(await this.#events(topic, round, middle + 1, last, signal));
   }
 
   async #block(tag: string, signal: AbortSignal): Promise<Json> {
@@ -191,7 +288,7 @@ export class EthereumNode {
     const headers = { "content-type": "application/json" };
     for (let retries = 0; ; retries++) {
       const response = await request(this.#url, signal, { headers, body });
-      const { result, error } = await readJson(response).catch((cause): Json => {
+      const { result, error } = await readLargeJson(response).catch((cause): Json => {
         if (response.ok) throw cause;
         return {};
       });

@@ -39,12 +39,14 @@ import {
 import { checkSigned, type Transaction } from "./proof/transaction.js";
 import { type Code, isFinal, Refusal } from "./refusal.js";
 import { Searches, type Source } from "./search.js";
-import { MAX_TIMER_MS, Scope, sleep } from "./time.js";
+import { MAX_TIMER_MS, Scope, sleep, within } from "./time.js";
 import { abortable } from "./transport.js";
 import { Verifier } from "./verifier.js";
 import { SafetyViolation } from "./violation.js";
 
 const POLL_MS = 1_000;
+/** How long a follower has to itself, before the contract is asked for a forced proof. */
+const FOLLOWER_HEAD_START_MS = 2_000;
 /** An older pre-confirmation of an epoch that has closed may have been forged with retired keys. */
 const RECENT_MS = 300_000;
 const MAX_SETTLE_HEIGHTS = 256;
@@ -476,8 +478,11 @@ export class Ledger {
         return decides(newest, transaction) ? deadBy(newest, transaction) : { status: "unknown" };
       }
     }
-    // Asked first, so that the look-up sees at least what this round settled.
     const restsOnFollower = node && this.#isOwnFollower && !transaction.ledgerOnly;
+    // The contract gives a forced proof even while the follower is down.
+    const inclusion = restsOnFollower ? await this.inclusion(id, options) : undefined;
+    if (inclusion?.stage.startsWith("settled")) return { status: "settled", inclusion };
+    // The look-up is repeated, so that it sees at least what this round settled.
     const round = restsOnFollower && (await this.finalRound(options));
     const status = await this.inclusion(id, options);
     if (status) {
@@ -566,19 +571,32 @@ export class Ledger {
   }
 
   #ask(key: Key, path: string, alsoFinal: Code, options: CallOptions, transaction?: Transaction) {
-    return this.#call(alsoFinal, options, async (url, signal): Promise<InclusionStatus> => {
-      const body = await readJson(await open(url, path, signal, transaction));
-      const stage = body.stage as Stage;
-      ensure(Object.hasOwn(PROOFS, stage), "malformed", "the stage is not known");
-      const verify: Verify = PROOFS[stage];
-      const [file, hasRound] = [binary(body, "proof"), stage.startsWith("settled")];
-      const digest = hasRound
-        ? await this.#node?.digest(claimedRound(file, true), signal)
-        : undefined;
-      const proof = await this.#catchingUp(url, async () => verify(this.committees, file, digest));
-      const { id, position, bytes } = about(key, proof);
-      return { stage, id, position, bytes };
+    return this.#call(alsoFinal, options, (url, signal) => {
+      const serving = open(url, path, signal, transaction)
+        .then(readJson)
+        .then((body) => this.#verified(key, body, url, signal));
+      return this.#node && typeof key === "string"
+        ? orFromContract(serving, this.#node, key, signal)
+        : serving;
     });
+  }
+
+  async #verified(
+    key: Key,
+    body: Json,
+    url: string,
+    signal: AbortSignal,
+  ): Promise<InclusionStatus> {
+    const stage = body.stage as Stage;
+    ensure(Object.hasOwn(PROOFS, stage), "malformed", "the stage is not known");
+    const verify: Verify = PROOFS[stage];
+    const [file, hasRound] = [binary(body, "proof"), stage.startsWith("settled")];
+    const digest = hasRound
+      ? await this.#node?.digest(claimedRound(file, true), signal)
+      : undefined;
+    const proof = await this.#catchingUp(url, async () => verify(this.committees, file, digest));
+    const { id, position, bytes } = about(key, proof);
+    return { stage, id, position, bytes };
   }
 
   /** Verifies again with the ledger's closing proofs, if the epoch is not known. */
@@ -611,6 +629,29 @@ export class Ledger {
       signal: options.signal,
     });
   }
+}
+
+/** The better of what the contract proves and a follower's answer, which may be a lie or never come. */
+async function orFromContract(
+  serving: Promise<InclusionStatus>,
+  node: EthereumNode,
+  id: string,
+  signal: AbortSignal,
+): Promise<InclusionStatus> {
+  const ignore = () => undefined;
+  const served = await within(FOLLOWER_HEAD_START_MS, serving.catch(ignore));
+  if (served?.stage.startsWith("settled")) return served;
+  // A node may have dropped the round's events, which the follower's proof does not need.
+  const forced = await node.forced(id, signal).catch(ignore);
+  if (!forced) return serving;
+  if (!forced.isSuperseded) {
+    if (forced.proof) return { stage: "settled_ahead", ...forced.proof };
+    return served ?? Promise.reject(new Refusal("not_found", "Its round is not final yet."));
+  }
+  return serving.catch((error: unknown) => {
+    if (!(error instanceof Refusal && error.code === "not_found")) throw error;
+    throw new Refusal("catching_up", "The follower lacks this settled transaction.");
+  });
 }
 
 /** For a transaction that the client itself has found to be absent as of `round`. */

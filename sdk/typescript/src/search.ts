@@ -94,7 +94,7 @@ export class Searches {
   }
 }
 
-class Search {
+export class Search {
   /** The last batch that was read. Each names the one before, so its proof covers them all. */
   #last: Header | undefined;
   #proved: Header | undefined;
@@ -128,9 +128,11 @@ class Search {
     return sender === subject.sender && subject.fromMs <= expiryMs && expiryMs < subject.beforeMs;
   }
 
-  #add(position: Position, { id, bytes }: Transaction): void {
-    if (this.found.has(id)) return;
-    this.found.set(id, position);
+  add(position: Position, { id, bytes }: Transaction): void {
+    const known = this.found.get(id);
+    // An earlier call may have read its forced slot, which an earlier position makes void.
+    if (!known || position.compare(known) < 0) this.found.set(id, position);
+    if (known) return;
     // A copy, as the original would keep its whole batch in memory.
     if (this.subject.keepsTransactions) {
       this.transactions.push(decode(new Uint8Array(bytes), readTransaction));
@@ -151,7 +153,7 @@ class Search {
       const before = this.found.size;
       if (Math.clz32(before + own.length) < Math.clz32(before))
         await prove(certified.header, source);
-      for (const { position, transaction } of own) this.#add(position, transaction);
+      for (const { position, transaction } of own) this.add(position, transaction);
       this.#last = last = certified.header;
       if (last.logTimeMs >= untilMs) break;
     }
@@ -170,7 +172,7 @@ class Search {
       const { round, transactions } = verifyInbox(source.verifier.committees, inbox, digest);
       ensure(round.round === number, "mismatch", "it is another round");
       for (const [offset, forced] of transactions.entries()) {
-        if (this.#covers(forced)) this.#add(new Position(number, offset), forced);
+        if (this.#covers(forced)) this.add(new Position(number, offset), forced);
       }
       this.#round = round;
     }

@@ -34,6 +34,8 @@ export { WalletError, type WalletStore };
 
 const MAX_KEY_BYTES = 100;
 const CHECKSUM_BYTES = 64;
+/** This many attempts are read to choose the start of a search, even after the deadline. */
+const MIN_ATTEMPTS_READ = 100;
 const MARK_TEXT = utf8ToBytes("\n");
 const CANCELLED = utf8ToBytes("cancelled\n");
 /** Before a refused transaction is sent again, and before the ledger is first asked for its fate. */
@@ -298,35 +300,44 @@ export class Wallet {
     const presentMs = await this.#ledger.presentMs(this.#client.options.memberUrls, signal);
     const nowMs = Math.max(presentMs, Date.now());
     const limitMs = this.#ledger.committee.parameters.maxLifetimeMs;
-    const fromMs = Math.max(Math.min(await this.#lastWholeMs(identity), nowMs) - limitMs, 0);
+    const fromMs = Math.max(
+      Math.min(await this.#lastWholeMs(identity, signal), nowMs) - limitMs,
+      0,
+    );
     // A lost attempt may have had any lifetime that the network allows.
     return utf8ToBytes(`${fromMs} ${nowMs + limitMs}\n`);
   }
 
-  /** The latest expiry of a payment that was begun while the directory lacked none. */
-  async #lastWholeMs(identity: Identity): Promise<number> {
+  /**
+   * The latest expiry of a payment that was begun while the directory lacked none. An earlier one only
+   * lengthens the search, so it stops reading when the call ends.
+   */
+  async #lastWholeMs(identity: Identity, signal: AbortSignal): Promise<number> {
     const [names, sender] = [new Set(await this.#store.names()), this.#sender.publicKey];
-    let newestMs = identity.madeMs;
+    let [newestMs, read] = [0, 0];
     // Before its owner removed the tally, it may have paid as an unnoticed copy.
     const origins = [...names].flatMap((it) =>
       it.startsWith(REMOVED) ? it.slice(REMOVED.length) : [],
     );
-    if (origins.some((it) => !names.has(`copy.${it}.${sender}.whole`))) return newestMs;
-    for (const name of names) {
+    if (origins.some((it) => !names.has(`copy.${it}.${sender}.whole`))) return identity.madeMs;
+    // Keys often count up, and only an attempt that is the newest so far is verified.
+    for (const name of [...names].reverse()) {
       const [, stem, attempt] = ATTEMPT.exec(name) ?? [];
       // An attempt without a proof may have been dated by a wrong clock.
       if (!stem || !names.has(`${stem}.${attempt}.proof`)) continue;
+      if (read++ >= MIN_ATTEMPTS_READ && signal.aborted) break;
       const saved = await this.#store.read(name);
       try {
-        const paid = saved && this.#decode(name, saved);
+        const paid = saved && decode(saved, readTransaction);
+        if (paid?.sender !== sender || paid.expiryMs <= newestMs) continue;
         // One with another salt is from 0.2.0, which notices no copy.
-        if (paid?.sender !== sender || paid.salt !== identity.salt(keyOf(stem))) continue;
-        newestMs = Math.max(newestMs, Number(paid.expiryMs));
+        if (paid.salt !== identity.salt(keyOf(stem))) continue;
+        newestMs = Number(checkSigned(this.#client.committee, paid).expiryMs);
       } catch (error) {
-        if (!(error instanceof WalletError)) throw error;
+        if (!(error instanceof ProofError)) throw error;
       }
     }
-    return newestMs;
+    return newestMs || identity.madeMs;
   }
 
   /** Only in a wallet does a missing attempt show that none was made. One of 0.2.0 has no mark yet. */

@@ -1,4 +1,5 @@
 import assert from "node:assert/strict";
+import { json } from "node:stream/consumers";
 import { after, test } from "node:test";
 
 import {
@@ -10,6 +11,7 @@ import {
   verifySettlementProof,
 } from "@larkspur/sdk";
 
+import { answers, freezes, nonsense, refuses, serve } from "./fakes.js";
 import { startNetwork } from "./network.js";
 
 const network = await startNetwork({ onEthereum: true });
@@ -51,20 +53,64 @@ test("a feed goes on through many rounds without a node, and gives them with one
   }
 });
 
+async function ask(method, ...params) {
+  const body = JSON.stringify({ jsonrpc: "2.0", id: 1, method, params });
+  const headers = { "content-type": "application/json" };
+  return (await fetch(ethereumUrl, { method: "POST", headers, body })).json();
+}
+
+async function force(transaction) {
+  const [from] = (await ask("eth_accounts")).result;
+  const call = { from, gas: "0x100000", ...forcingCall(committee, transaction) };
+  assert.equal((await ask("eth_sendTransaction", call)).error, undefined);
+}
+
+const signExit = () => sender.sign(committee, "exit", { ledgerOnly: true });
+
 test("what a wallet sends is forced", async () => {
-  const ask = async (method, ...params) => {
-    const body = JSON.stringify({ jsonrpc: "2.0", id: 1, method, params });
-    const headers = { "content-type": "application/json" };
-    const { result, error } = await (
-      await fetch(ethereumUrl, { method: "POST", headers, body })
-    ).json();
-    assert.equal(error, undefined);
-    return result;
-  };
-  const exit = sender.sign(committee, "exit", { ledgerOnly: true });
-  const [from] = await ask("eth_accounts");
-  await ask("eth_sendTransaction", { from, gas: "0x100000", ...forcingCall(committee, exit) });
+  const exit = signExit();
+  await force(exit);
   assert.equal((await ledger.waitFate(exit)).status, "settled");
+});
+
+test("a follower cannot withhold a forced proof", async (t) => {
+  const withALimit = async (response) => {
+    const { method, params } = await json(response.req);
+    const isTooLong = method === "eth_getLogs" && params[0].fromBlock !== params[0].toBlock;
+    answers(isTooLong ? { error: { code: -32602 } } : await ask(method, ...params))(response);
+  };
+  const { urls } = await serve(
+    t,
+    withALimit,
+    refuses("pruned"),
+    refuses("not_found"),
+    nonsense,
+    freezes,
+  );
+  const exits = Array.from({ length: 3 }, signExit);
+  for (const exit of exits) await force(exit);
+  const prove = async (url) => {
+    const misled = new Ledger(committee, url, { ethereumUrl: urls[0] });
+    for (const exit of exits) {
+      const { inclusion } = await misled.waitFate(exit, { signal: t.signal });
+      assert.equal(inclusion.stage, "settled_ahead");
+      assert.equal((await ledger.verify(inclusion.bytes)).id, exit.id);
+    }
+  };
+  await Promise.all(urls.slice(1).map(prove));
+});
+
+test("a void slot is not given for a settled payment", async (t) => {
+  const [payment, later] = [sender.sign(committee, "pay"), signExit()];
+  await ledger.waitHonoured((await new Client(committee).submit(payment)).preconfirmation);
+  for (const each of [payment, later]) await force(each);
+  await ledger.waitSettled(later.id);
+  const { urls } = await serve(t, refuses("not_found"));
+  const misled = new Ledger(committee, urls[0], { ethereumUrl });
+  assert.equal((await misled.inclusion(later.id))?.stage, "settled_ahead");
+  await assert.rejects(misled.inclusion(payment.id, { timeoutMs: 10_000 }), {
+    code: "catching_up",
+  });
 });
 
 test("only a ledger-only transaction is found dead without the caller's own follower", async () => {

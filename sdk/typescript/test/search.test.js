@@ -3,9 +3,9 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
-import { Client, Committee, Refusal, Sender } from "@larkspur/sdk";
+import { Client, Committee, Position, Refusal, Sender } from "@larkspur/sdk";
 
-import { Searches } from "../dist/search.js";
+import { Search, Searches } from "../dist/search.js";
 import { refuses, serve } from "./fakes.js";
 import { Ledger, startNetwork } from "./network.js";
 import { committees } from "./vectors.js";
@@ -83,4 +83,10 @@ test("searches that take turns do not evict each other", async (t) => {
   const { find, begin } = await interruptedSearch(t, "overloaded");
   for (let calls = 0; calls < 34; calls++) await find(calls % 17);
   assert.equal(begin.callCount(), 18);
+});
+
+test("a position in the log displaces a forced slot that was read before", () => {
+  const search = new Search({});
+  for (const round of [2n, 1n, 2n]) search.add(new Position(round, 0), { id: "id" });
+  assert.equal(`${search.found.get("id")}`, "1:0");
 });

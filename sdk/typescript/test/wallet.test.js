@@ -496,6 +496,35 @@ test("a payment by the last release does not shorten the search", async () => {
   assert.ok(fromMs <= madeMs - client.committee.parameters.maxLifetimeMs);
 });
 
+test("a wallet that was made by a fast clock searches from its last payment", async () => {
+  const dir = await newDirectory();
+  execSync("sed -i 's/ / 9/' identity", { cwd: dir });
+  const wallet = new Wallet(client, sender, dir, { ledger });
+  await paidId(() => wallet.pay("k", "1"));
+  // As if it had been paid long ago.
+  const { salt } = (await wallet.cancel("k")).transaction;
+  fs.writeFileSync(
+    join(dir, "6b.0.lktx"),
+    sender.sign(committee, "1", { expiryMs: 1n, salt }).bytes,
+  );
+  assert.equal((await beginSearch(sender, copyOf(dir)))[1], 0);
+});
+
+test("a large copy stops reading its attempts at the deadline", async (t) => {
+  const [dir, slow] = [copyOf(await newDirectory()), new Ledger(committee)];
+  for (let number = 0; number < 500; number++) {
+    const stem = Buffer.from(`${number}`).toString("hex");
+    for (const suffix of ["lktx", "proof"]) fs.writeFileSync(join(dir, `${stem}.0.${suffix}`), "");
+  }
+  slow.presentMs = async (_, signal) => (signal.aborted || (await once(signal, "abort")), 0);
+  const { mock } = t.mock.method(fs.promises, "readFile");
+  expect(
+    "unknown",
+    await new Wallet(client, sender, dir, { ledger: slow }).cancel("k", { timeoutMs: 1 }),
+  );
+  assert.ok(mock.callCount() < 200);
+});
+
 test("damage to what a search has found is an error", async () => {
   const original = await newDirectory();
   const dir = copyOf(original);

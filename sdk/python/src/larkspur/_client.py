@@ -49,6 +49,8 @@ T = TypeVar("T")
 PLACEHOLDER_EXPIRY_MS = 221_845_392_000_000
 """In the year 9000, so that a wallet's placeholder can be neither sequenced nor proved dead."""
 _POLL_S = 0.25
+# How long a follower has to itself, before the contract is asked for a forced proof.
+_FOLLOWER_HEAD_START_S = 2.0
 # An older pre-confirmation of an epoch that has closed may have been forged with retired keys.
 _RECENT_MS = 300_000
 _MAX_SENDERS = 100
@@ -458,7 +460,32 @@ class Client:
         return proof
 
     async def inclusion(self, key: bytes | Position) -> InclusionStatus | None:
-        """What the ledger can prove of an id or a position, if anything. Raises `Refusal`."""
+        """What the ledger can prove of an id or a position, if anything. Raises `Refusal`.
+
+        On Ethereum, a forced proof that the follower does not give is built from the contract.
+        """
+        if not self._node or isinstance(key, Position):
+            return await self._served_inclusion(key)
+        serving, served, forced = asyncio.create_task(self._served_inclusion(key)), None, None
+        try:
+            if (await asyncio.wait([serving], timeout=_FOLLOWER_HEAD_START_S))[0]:
+                with suppress(Refusal):
+                    served = serving.result()
+            if isinstance(served, SettlementProof | ForcedProof):
+                return served
+            # A node may have dropped the round's events, which the follower's proof does not need.
+            with suppress(Refusal):
+                forced = await self._node.forced(key)
+            if forced and not forced.is_superseded:
+                return forced.proof or served
+            if (served := await serving) is None and forced:
+                raise Refusal("catching_up", "the follower lacks this settled transaction")
+            return served
+        finally:
+            serving.cancel()
+            await asyncio.gather(serving, return_exceptions=True)
+
+    async def _served_inclusion(self, key: bytes | Position) -> InclusionStatus | None:
         self._require_finality()
         try:
             response = await self._call_ledger(
@@ -523,7 +550,7 @@ class Client:
             return await _poll(lambda: self._honoured(what))
 
         async def settled() -> SettlementProof | None:
-            proof = await self.inclusion(what)
+            proof = await self._served_inclusion(what)
             return proof if isinstance(proof, SettlementProof) else None
 
         return await _poll(settled)
@@ -601,7 +628,7 @@ class Client:
         # Asked first, so that the look-up sees at least what this round settled.
         final, header = await self.final_round(), held.certified.header
         try:
-            proof = await self.inclusion(held.id)
+            proof = await self._served_inclusion(held.id)
         except Refusal as refusal:
             # Ids are forgotten sooner than headers.
             if refusal.code != "pruned":
@@ -705,7 +732,12 @@ class Client:
             if await self._node.shows_unforced(transaction.id, newest.round):
                 return _fate_if_absent(transaction, newest)
         elif self._node and self.options.is_own_follower and self.options.ledger_url:
-            # Asked first, so that the look-up sees at least what this round settled.
+            # The contract gives a forced proof even while the follower is down.
+            if isinstance(
+                found := await self.inclusion(transaction.id), SettlementProof | ForcedProof
+            ):
+                return Settled(found)
+            # The look-up is repeated, so that it sees at least what this round settled.
             final = await self.final_round()
         if (proof := await self.inclusion(transaction.id)) is not None:
             if isinstance(proof, SettlementProof | ForcedProof):

@@ -73,9 +73,22 @@ def header_leaf(digest: bytes) -> bytes:
 
 def root(leaves: Sequence[bytes]) -> bytes:
     while len(leaves) > 1:
-        odd_one = leaves[-1:] if len(leaves) % 2 else []
-        leaves = [*map(node, leaves[::2], leaves[1::2]), *odd_one]
+        leaves = _level_above(leaves)
     return leaves[0] if leaves else ZERO
+
+
+def path_of(leaves: Sequence[bytes], index: int) -> Path:
+    path: list[bytes] = []
+    while len(leaves) > 1:
+        if index ^ 1 < len(leaves):
+            path.append(leaves[index ^ 1])
+        leaves, index = _level_above(leaves), index // 2
+    return tuple(path)
+
+
+def _level_above(level: Sequence[bytes]) -> list[bytes]:
+    odd_one = level[-1:] if len(level) % 2 else []
+    return [*map(node, level[::2], level[1::2]), *odd_one]
 
 
 def proves(path: Path, leaf: bytes, index: int, count: int, root: bytes) -> bool:

@@ -3,27 +3,30 @@
 import asyncio
 import json
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing, suppress
+from contextlib import closing
 from http import HTTPStatus
 from http.client import HTTPConnection, HTTPException, HTTPSConnection
 from typing import Any, NamedTuple
 from urllib.parse import urlsplit, urlunsplit
 
 from ._committee import Contract
-from ._encoding import decode
-from ._errors import Refusal
-from ._ledger import NO_SIGNATURE, FinalRound
+from ._encoding import Position, decode
+from ._errors import Invalid, Refusal
+from ._ledger import NO_SIGNATURE, FinalRound, ForcedProof, Inbox
 
 # The selectors of `roundDigest(uint64)`, `newestRound()` and `slotOf(bytes32)`.
 _ROUND_DIGEST, _NEWEST_ROUND, _SLOT_OF = map(bytes.fromhex, ("d123ce4a", "b17a495f", "a73dd29d"))
 # That of `closedInBlock(uint64)`, and the topic of `Closed(uint64,bytes)`.
 _CLOSED_IN_BLOCK = bytes.fromhex("590d34b7")
 _CLOSED = "0x973518273bd54055e8cb28911d6081895c6662436e5d1b7672f85d700f26ed3b"
+# The topic of `Forced(uint64,uint32,bytes)`.
+_FORCED = "0x1317fe0dd8adc5ea463b279088e28c9bfb3d0a2f21d93afdd363d2dbf5e227e5"
 _WORD_BYTES = 32
 _ROUND_HEADER_BYTES = 216
 # An offset, a length and the padded header.
 _NEWEST_ROUND_BYTES = 9 * _WORD_BYTES
-_MAX_ANSWER_BYTES = 1 << 20
+# Room for the events of a full round.
+_MAX_ANSWER_BYTES = 32 << 20
 # Further calls wait for one of these, within their own time limit.
 _MAX_CALLS_AT_ONCE = 16
 # The errors with which providers limit the rate, and the pauses before a call is repeated.
@@ -38,6 +41,15 @@ class _Later(NamedTuple):
 
     block: object
     final_number: int
+
+
+class Forced(NamedTuple):
+    """A forced slot in a finalized block."""
+
+    proof: ForcedProof | None
+    """None until its round is final too."""
+    is_superseded: bool
+    """The settled head has passed it and it may be void, so only the log has the position."""
 
 
 class _NoResult(Refusal):
@@ -61,6 +73,11 @@ def _round_in(answer: bytes) -> FinalRound | None:
     return decode(header + NO_SIGNATURE, FinalRound.read) if is_whole else None
 
 
+def _transaction_in(event: bytes) -> bytes:
+    """It follows its slot's offset, an offset in the event, and its length."""
+    return event[3 * _WORD_BYTES :][: int.from_bytes(event[2 * _WORD_BYTES : 3 * _WORD_BYTES])]
+
+
 class EthereumNode:
     """Every answer is as of the node's finalized block. Any failure is a `Refusal`."""
 
@@ -70,6 +87,7 @@ class EthereumNode:
             raise ValueError("ethereum_url must begin with http:// or https://, and name no user")
         # Its own, so that a node that hangs holds up nothing else in the program.
         self._threads = ThreadPoolExecutor(_MAX_CALLS_AT_ONCE, "larkspur-ethereum")
+        self._last_inbox: Inbox | None = None
 
     async def digest(self, round_: int) -> bytes:
         """Raises `catching_up` if the round is not final at this node, which blames nobody."""
@@ -90,6 +108,43 @@ class EthereumNode:
         slot, _ = await self._call_from(finalized, _SLOT_OF + id[-_WORD_BYTES:], 2 * _WORD_BYTES)
         newest = await self.newest(finalized)
         return not any(slot) and newest is not None and newest.round >= round_
+
+    async def forced(self, id: bytes) -> Forced | None:
+        """What the contract alone proves of a transaction, if that has a forced slot."""
+        # Behind one URL there may be several nodes, so the slot and the head are of one block.
+        finalized = await self._block("finalized")
+        words, _ = await self._call_from(finalized, _SLOT_OF + id[-_WORD_BYTES:], 2 * _WORD_BYTES)
+        slot = Position(int.from_bytes(words[:_WORD_BYTES]), int.from_bytes(words[_WORD_BYTES:]))
+        if not slot.round:
+            return None
+        newest = await self.newest(finalized)
+        if newest is None or newest.round < slot.round:
+            return Forced(None, is_superseded=False)
+        inbox = self._last_inbox
+        if inbox is None or inbox.round.round != slot.round:
+            inbox = self._last_inbox = await self._inbox(finalized, slot.round)
+        found = inbox.transactions[slot.offset : slot.offset + 1]
+        if not found or found[0].id != id:
+            return None
+        is_superseded = newest.settled_head > slot and not found[0].ledger_only
+        return Forced(inbox.proof(slot.offset), is_superseded)
+
+    async def _inbox(self, finalized: _Block, round_: int) -> Inbox:
+        """A final round and what it forced, from the contract's events."""
+
+        async def ask(function: bytes, round_: int) -> bytes:
+            return (await self._call_from(finalized, function + _word(round_), _WORD_BYTES))[0]
+
+        first = int.from_bytes(await ask(_CLOSED_IN_BLOCK, round_ - 1))
+        last = int.from_bytes(await ask(_CLOSED_IN_BLOCK, round_))
+        closed = await self._closed(round_, last, await ask(_ROUND_DIGEST, round_))
+        events = sorted(await self._events(_FORCED, round_, first, last))
+        try:
+            return decode(closed.encoded + b"".join(map(_transaction_in, events)), Inbox.read)
+        except Invalid:
+            raise Refusal(
+                "unreachable", f"the Ethereum node lacks events of round {round_}"
+            ) from None
 
     async def _call_from(
         self, finalized: _Block | None, data: bytes, *lengths: int
@@ -125,15 +180,29 @@ class EthereumNode:
         if round_ in (0, last.round):
             return last if round_ else None
         digest = await self._call(_ROUND_DIGEST + _word(round_), later.block, _WORD_BYTES)
-        wanted = {"address": self._contract.address, "topics": [_CLOSED, f"0x{round_:064x}"]}
-        blocks = {"fromBlock": hex(closed_in), "toBlock": hex(closed_in)}
-        events = await self._ask("eth_getLogs", wanted | blocks)
-        with suppress(LookupError, TypeError, ValueError):
-            if (
-                found := _round_in(bytes.fromhex(events[0]["data"][2:]))
-            ) and found.digest == digest:
+        return await self._closed(round_, closed_in, digest)
+
+    async def _closed(self, round_: int, block: int, digest: bytes) -> FinalRound:
+        for event in await self._events(_CLOSED, round_, block, block):
+            if (found := _round_in(event)) and found.digest == digest:
                 return found
         raise Refusal("unreachable", f"the Ethereum node lacks the event of round {round_}")
+
+    async def _events(self, topic: str, round_: int, first: int, last: int) -> list[bytes]:
+        """The data of a round's events in these blocks. Providers limit the range of a search."""
+        wanted = {"address": self._contract.address, "topics": [topic, f"0x{round_:064x}"]}
+        blocks = {"fromBlock": hex(first), "toBlock": hex(last)}
+        try:
+            events = await self._ask("eth_getLogs", wanted | blocks)
+            return [bytes.fromhex(event["data"][2:]) for event in events]
+        except (LookupError, TypeError, ValueError):
+            raise Refusal("unreachable", "the Ethereum node's events are malformed") from None
+        except _NoResult:
+            if first >= last:
+                raise
+        middle = (first + last) // 2
+        earlier = await self._events(topic, round_, first, middle)
+        return earlier + await self._events(topic, round_, middle + 1, last)
 
     async def _block(self, tag: str) -> _Block:
         block = await self._ask("eth_getBlockByNumber", tag, False)

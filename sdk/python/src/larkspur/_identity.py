@@ -7,6 +7,7 @@ import secrets
 import struct
 import sys
 import tempfile
+import time
 from contextlib import suppress
 from dataclasses import dataclass
 from hashlib import sha256
@@ -51,7 +52,7 @@ class Identity:
         Only `create` gives no `network`. Any other directory may be a backup from before its first
         use, and gets the identity that this machine has given in that place on that network.
         """
-        made_ms = (files.path / MARK).stat().st_mtime_ns // 1_000_000
+        made_ms = min((files.path / MARK).stat().st_mtime_ns, time.time_ns()) // 1_000_000
         ours = f"{secrets.token_hex(16)} {made_ms}".encode()
         if network is not None:
             name = sha256(os.fsencode(f"{network.hex()} {files.path}")).hexdigest()

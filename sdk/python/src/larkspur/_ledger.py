@@ -5,7 +5,7 @@ from typing import Self
 
 from ._chain import Header, Preconfirmation
 from ._committee import Committee
-from ._crypto import EntryProof, entry_leaf, require_ed25519, root, tagged, tagged_hash
+from ._crypto import EntryProof, entry_leaf, path_of, require_ed25519, root, tagged, tagged_hash
 from ._encoding import Path, Position, Reader, encode_file, encode_path
 from ._errors import require
 from ._signatures import hash_signatures
@@ -109,6 +109,12 @@ class Inbox:
         for transaction in forced:
             transaction.check_slot(forced=True)
         return cls(round_, tuple(forced))
+
+    def proof(self, entry: int) -> "ForcedProof":
+        path = path_of([entry_leaf(it.id) for it in self.transactions], entry)
+        slot = EntryProof(self.transactions[entry].id, entry, path)
+        encoded = encode_file(b"LKFP", 2, self.round.encoded, slot.encode())
+        return ForcedProof(self.round, slot, encoded)
 
 
 @dataclass(frozen=True, slots=True)

@@ -53,7 +53,8 @@ class _Search:
     transactions: list[Transaction] = field(default_factory=list)
 
     def add(self, position: Position, transaction: Transaction) -> None:
-        self.found.setdefault(transaction.id, position)
+        # An earlier call may have read its forced slot, which an earlier position makes void.
+        self.found[transaction.id] = min(self.found.get(transaction.id, position), position)
         if self.subject.keeps_transactions:
             self.transactions.append(transaction)
 

@@ -22,6 +22,8 @@ from ._verifier import Paid
 
 _MAX_KEY_BYTES = 100
 _CHECKSUM_BYTES = 64
+# This many attempts are read to choose the start of a search, even after the deadline.
+_MIN_ATTEMPTS_READ = 100
 _CANCELLED = b"cancelled\n"
 # Before a refused transaction is sent again, and before the ledger is first asked for its fate.
 _PAUSE_S = 1.0
@@ -206,7 +208,7 @@ class Wallet:
             return identity
         try:
             async with asyncio.timeout_at(deadline):
-                from_ms, until_ms = await self._gap(copy, identity)
+                from_ms, until_ms = await self._gap(copy, identity, deadline)
                 sent = await self._client._sent_by(sender, from_ms, until_ms)
         except (TimeoutError, Refusal, Invalid) as error:
             why = (
@@ -242,42 +244,49 @@ class Wallet:
             number += 1
         return None
 
-    async def _gap(self, name: str, identity: Identity) -> tuple[int, int]:
+    async def _gap(self, name: str, identity: Identity, deadline: float) -> tuple[int, int]:
         """The time in which the directory may lack payments. The first caller decides."""
         if (saved := self._files.read(name)) is None:
             await asyncio.to_thread(self._proofs.exchange_closings)
             # This machine's clock may be slow, and the limit may have been raised since the copy.
             now_ms = max(await self._client._present_ms(), _now_ms())
+            ends = time.monotonic() + deadline - asyncio.get_running_loop().time()
             saved = await asyncio.to_thread(
-                lambda: self._files.create(name, self._measure_gap(identity, now_ms))
+                lambda: self._files.create(name, self._measure_gap(identity, now_ms, ends))
             )
         if not (match := re.fullmatch(rb"(\d+) (\d+)\s*", saved)):
             raise DamagedWallet(f"{self._files.path / name} is damaged")
         return int(match[1]), int(match[2])
 
-    def _measure_gap(self, identity: Identity, now_ms: int) -> bytes:
+    def _measure_gap(self, identity: Identity, now_ms: int, ends: float) -> bytes:
         limit_ms = self._client.committee.parameters.max_lifetime_ms
-        from_ms = max(min(self._last_whole_ms(identity), now_ms) - limit_ms, 0)
+        from_ms = max(min(self._last_whole_ms(identity, ends), now_ms) - limit_ms, 0)
         # A lost attempt may have had any lifetime that the network allows.
         return b"%d %d\n" % (from_ms, now_ms + limit_ms)
 
-    def _last_whole_ms(self, identity: Identity) -> int:
-        """The latest expiry of a payment that was begun while the directory lacked none."""
-        names, sender, newest_ms = set(self._files.names()), self._sender.public, identity.made_ms
+    def _last_whole_ms(self, identity: Identity, ends: float) -> int:
+        """The latest expiry of a payment that was begun while the directory lacked none.
+
+        An earlier one only lengthens the search, so it stops reading when the call `ends`.
+        """
+        names, sender, newest_ms = set(self._files.names()), self._sender.public, 0
         # Before its owner removed the tally, it may have paid as an unnoticed copy.
         origins = (it.removeprefix(REMOVED) for it in names if it.startswith(REMOVED))
         if any(f"copy.{it}.{sender.hex()}.whole" not in names for it in origins):
-            return newest_ms
-        for match in filter(None, map(_ATTEMPT.fullmatch, names)):
+            return identity.made_ms
+        for read, match in enumerate(filter(None, map(_ATTEMPT.fullmatch, names))):
+            if read >= _MIN_ATTEMPTS_READ and time.monotonic() >= ends:
+                break
             # An attempt without a proof may have been dated by a wrong clock.
             if f"{match[1]}.{match[2]}.proof" in names:
-                with suppress(DamagedWallet, UnicodeError):
-                    paid = self._decode(match[0], self._files.read(match[0]) or b"")
+                with suppress(Invalid, UnicodeError):
+                    paid = Transaction.decode(self._files.read(match[0]) or b"")
                     # One with another salt is from 0.2.0, which notices no copy.
                     salt = identity.salt(bytes.fromhex(match[1]).decode())
-                    if paid and (paid.sender, paid.salt) == (sender, salt):
-                        newest_ms = max(newest_ms, paid.expiry_ms)
-        return newest_ms
+                    if (paid.sender, paid.salt) == (sender, salt) and paid.expiry_ms > newest_ms:
+                        paid.verify_signed(self._client.committee)
+                        newest_ms = paid.expiry_ms
+        return newest_ms or identity.made_ms
 
     def _require_wallet(self) -> None:
         """Only in a wallet does a missing attempt show that none was made. 0.2.0 made no mark."""

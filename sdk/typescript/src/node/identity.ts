@@ -20,7 +20,7 @@ export function openDirectory(path: string, isNew = false): Directory {
     readIdentity: () => files.read(IDENTITY).then((saved) => saved && parse(dir, saved)),
     async giveIdentity(network) {
       const { mtimeMs } = await fs.stat(join(dir, MARK), { bigint: true });
-      let ours = `${randomBytes(16).toString("hex")} ${mtimeMs}`;
+      let ours = `${randomBytes(16).toString("hex")} ${Math.min(Number(mtimeMs), Date.now())}`;
       if (network) {
         const name = hashOf(`${network} ${dir}`).toString("hex");
         const noted = await inNotes((notes) => openFiles(notes).create(name, Buffer.from(ours)));

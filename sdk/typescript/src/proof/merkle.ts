@@ -18,12 +18,22 @@ export function node(left: Uint8Array, right: Uint8Array): Uint8Array {
 
 export function root(leaves: readonly Uint8Array[]): Hex {
   if (leaves.length <= 1) return leaves[0] ? toHex(leaves[0]) : ZERO;
+  return root(levelAbove(leaves));
+}
+
+export function pathOf(leaves: readonly Uint8Array[], index: number): Path {
+  if (leaves.length <= 1) return [];
+  const [sibling, above] = [leaves[index ^ 1], pathOf(levelAbove(leaves), index >> 1)];
+  return sibling ? [sibling, ...above] : above;
+}
+
+function levelAbove(leaves: readonly Uint8Array[]): Uint8Array[] {
   const above = [];
   for (let index = 0; index < leaves.length; index += 2) {
     const [left, right] = [leaves[index]!, leaves[index + 1]];
     above.push(right ? node(left, right) : left);
   }
-  return root(above);
+  return above;
 }
 
 /** Whether `leaf` is at `index` among the `count` leaves under `root`. */

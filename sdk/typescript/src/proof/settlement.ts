@@ -9,7 +9,7 @@ import { Committees, type Trusted } from "./epochs.js";
 import { ensure } from "./error.js";
 import { checkHeader, checkInHistory, end, type Header, readHeader } from "./header.js";
 import { withJson } from "./json.js";
-import { entryLeaf, headerLeaf, proves, root } from "./merkle.js";
+import { entryLeaf, headerLeaf, pathOf, proves, root } from "./merkle.js";
 import { Position } from "./position.js";
 import {
   checkInclusion,
@@ -162,6 +162,17 @@ export function verifyForcedReceipt(trusted: Trusted, bytes: Uint8Array): Ledger
   );
   checkLedgerSigned(committee, tagged("receipt", signed), signature);
   return { id, position, bytes };
+}
+
+/** The `.lkfp` file for one slot of an inbox, whose round is given as encoded. */
+export function encodeForcedProof(
+  round: Uint8Array,
+  { transactions }: Inbox,
+  slot: number,
+): Uint8Array {
+  const leaves = transactions.map(({ id }) => entryLeaf(id));
+  const [id, path] = [hexToBytes(transactions[slot]!.id), pathOf(leaves, slot)];
+  return encodeFile("LKFP", round, id, u32(slot), Uint8Array.of(path.length), ...path);
 }
 
 /** The transaction is settled at `position` or earlier. */
