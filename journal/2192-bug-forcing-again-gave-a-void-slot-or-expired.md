@@ -9,3 +9,5 @@
 **Test.** `forcing_after_the_expiry_gives_no_void_slot_and_calls_nothing_confirmed_expired`.
 
 **Cost.** A true `expired` waits for a look-up at the members. Members forget an id some time after its expiry, and the contract's `expired` then stands until it settles.
+
+**Left.** The tester's script wants the confirmed case to exit with 0. It exits with 4, as nothing was forced and no settlement proof exists yet.
