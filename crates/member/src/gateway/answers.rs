@@ -126,6 +126,14 @@ pub(super) struct Submission {
     pub(super) ticket: Ticket,
     /// Why the member took no transactions when this one came.
     pub(super) refusing: Option<Code>,
+    /// The outcome of checking its predecessor's id (S6).
+    pub(super) predecessor: Result<(), Code>,
+}
+
+impl Submission {
+    pub(super) fn new(transaction: Transaction, ticket: Ticket, refusing: Option<Code>) -> Self {
+        Self { transaction, ticket, refusing, predecessor: Ok(()) }
+    }
 }
 
 /// Answers each ticket with the entry of `batch` that is paired with it.
@@ -269,6 +277,7 @@ impl Submission {
             transaction,
             ticket: Ticket::new(&queue, route, 0, 0, (Instant::now(), CertificateKind::Final)),
             refusing: None,
+            predecessor: Ok(()),
         }
     }
 }

@@ -16,6 +16,7 @@ use super::{
     answers::{self, AnswerQueue, Submission, Ticket},
     credentials::Credential,
     intake::Destination,
+    predecessors::PredecessorCheck,
     resubmissions::{self, Finding},
     shared::Shared,
     waiters::now_ms,
@@ -32,6 +33,7 @@ pub(super) struct Stream {
     credential: Credential,
     /// Known from its first submission on.
     flow: Option<Flow>,
+    predecessors: PredecessorCheck,
     received: u64,
     answered: u64,
     /// By how many its malformed transactions have lately outnumbered the others.
@@ -53,6 +55,7 @@ impl Stream {
             answers,
             credential,
             flow: None,
+            predecessors: PredecessorCheck::default(),
             received: 0,
             answered: 0,
             excess_malformed: 0,
@@ -105,7 +108,7 @@ impl Stream {
             match parse(bytes, &committee) {
                 Ok(transaction) => {
                     *excess_malformed = excess_malformed.saturating_sub(1);
-                    queued.push((Submission { transaction, ticket, refusing }, bytes.len()));
+                    queued.push((Submission::new(transaction, ticket, refusing), bytes.len()));
                 }
                 // It may have missed a plan that raised the limit.
                 Err(refusal)
@@ -129,8 +132,7 @@ impl Stream {
             self.has_unchecked = true;
             shared.intake.divert(route, diverted);
         }
-        let too_late = shared.intake.enqueue(route, queued).into_iter();
-        answers::refuse(too_late.map(|submission| submission.ticket), Code::ShuttingDown);
+        self.predecessors.enqueue(shared, (route, queued));
         let surplus = (*received..).zip(transactions).skip(count);
         match excess {
             None => {}
@@ -163,7 +165,7 @@ impl Stream {
                     match parse(bytes, &committee) {
                         Ok(transaction) => {
                             repeats
-                                .push((Submission { transaction, ticket, refusing }, load.bytes));
+                                .push((Submission::new(transaction, ticket, refusing), load.bytes));
                         }
                         Err(refusal) => answers::refuse([ticket], refusal),
                     }

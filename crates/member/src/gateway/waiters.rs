@@ -17,10 +17,7 @@ use larkspur_proof::{Batch, CertificateKind, Committee, Transaction, TxId};
 use larkspur_protocol::EarlyBatch;
 use parking_lot::{Mutex, MutexGuard};
 
-use super::{
-    answers::{self, Submission, Ticket},
-    id_checks::IdChecks,
-};
+use super::answers::{self, Submission, Ticket};
 
 /// The table, and whether a new waiter wants a final certificate.
 pub(super) struct Waiters(Mutex<Table>, AtomicBool);
@@ -32,7 +29,6 @@ struct Table {
     head: Head,
     /// No waiter gives up before this.
     earliest_give_up_ms: u64,
-    id_checks: IdChecks,
 }
 
 /// All who wait for one id. Nearly always there is one, which then needs no allocation.
@@ -63,12 +59,7 @@ pub(super) struct Admitted {
 impl Waiters {
     pub(super) fn new(head: Head) -> Self {
         Self(
-            Mutex::new(Table {
-                by_id: HashMap::new(),
-                head,
-                earliest_give_up_ms: u64::MAX,
-                id_checks: IdChecks::default(),
-            }),
+            Mutex::new(Table { by_id: HashMap::new(), head, earliest_give_up_ms: u64::MAX }),
             AtomicBool::new(false),
         )
     }
@@ -98,7 +89,7 @@ impl Waiters {
         let mut refused = HashMap::<Code, Vec<Ticket>>::new();
         let mut refuse = |code, ticket| refused.entry(code).or_default().push(ticket);
         for (submission, index) in submissions.into_iter().zip(indexes) {
-            let Submission { transaction, ticket, refusing: on_arrival } = submission;
+            let Submission { transaction, ticket, refusing: on_arrival, predecessor } = submission;
             let wants_final = ticket.kind == CertificateKind::Final;
             let (id, expiry_ms) = (*transaction.id(), transaction.id().expiry_ms());
             match (index, on_arrival.or(refusing)) {
@@ -111,21 +102,15 @@ impl Waiters {
                 // Sequenced, and only its certificate is missing.
                 (Some(_), None) => table.add(id, ticket, u64::MAX),
                 _ if expiry_ms < head.log_time_ms => {
-                    admitted.late.push(Submission { transaction, ticket, refusing: None });
+                    admitted.late.push(Submission::new(transaction, ticket, None));
                 }
                 // A member that is behind may have missed a plan that raised the limit.
                 _ if expiry_ms > latest_ms => {
                     refuse(behind.unwrap_or(Code::LifetimeTooLong), ticket);
                 }
-                _ if transaction
-                    .after()
-                    .is_some_and(|it| table.is_mistyped(&it, &mut index_of)) =>
-                {
-                    refuse(Code::OutOfOrder, ticket);
-                }
+                _ if let Err(code) = predecessor => refuse(code, ticket),
                 _ => {
                     table.add(id, ticket, expiry_ms);
-                    table.id_checks.admit(&id);
                     admitted.fresh.push(transaction);
                     if wants_final {
                         self.1.store(true, Relaxed);
@@ -185,7 +170,6 @@ impl Waiters {
             }
         }
         table.head = Head::of(batch.header());
-        table.id_checks.add(batch);
         drop(table);
         answers::confirm(batch, confirmed);
     }
@@ -245,18 +229,6 @@ impl Waiters {
 }
 
 impl Table {
-    /// Whether the index takes this id for another. It reads only memory.
-    fn is_mistyped(
-        &self,
-        id: &TxId,
-        index_of: impl FnOnce(&TxId) -> Result<Option<u64>, Refusal>,
-    ) -> bool {
-        id.expiry_ms() >= self.head.log_time_ms
-            && !self.by_id.contains_key(id)
-            && (self.id_checks.has_admitted_another(id)
-                || matches!(index_of(id), Ok(Some(index)) if self.id_checks.rules_out(index, id)))
-    }
-
     fn add(&mut self, id: TxId, ticket: Ticket, give_up_ms: u64) {
         self.earliest_give_up_ms = self.earliest_give_up_ms.min(give_up_ms);
         match self.by_id.entry(id) {

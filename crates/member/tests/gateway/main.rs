@@ -8,6 +8,7 @@ mod epochs;
 mod heartbeats;
 mod http;
 mod paused;
+mod predecessors;
 mod read;
 mod rig;
 mod slow_disk;
