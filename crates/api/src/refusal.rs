@@ -37,6 +37,7 @@ impl Refusal {
             Code::CatchingUp
             | Code::LedgerMismatch
             | Code::ShuttingDown
+            | Code::NoSeat
             | Code::SegmentFull
             | Code::InboxFull => 1_000,
             Code::DiskFull => 10_000,

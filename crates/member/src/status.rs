@@ -63,7 +63,7 @@ pub struct Status {
     /// The plan that it holds.
     pub plan: Option<PlanStatus>,
     /// Why it takes no transactions: `catching_up`, `stalled`, `disk_full`, `segment_full`,
-    /// `ledger_mismatch` or `shutting_down`.
+    /// `ledger_mismatch`, `shutting_down` or `no_seat`.
     pub refusing: Option<Code>,
     /// False while it catches up, recovers from a lost disk, or is stalled and lacks blocks.
     pub voting: bool,
@@ -75,6 +75,8 @@ pub struct Status {
     pub waits_for_ledger: bool,
     /// Whether it and enough others for a quorum are recovering, so that none of them can (R20).
     pub is_quorum_recovering: bool,
+    /// Whether it neither proposes nor votes, as its time is far ahead of the ledger's (T5).
+    pub is_clock_disputed: bool,
     /// Whether it has less than `min_free_disk_mib` free.
     pub is_disk_full: bool,
     /// What it has been waiting for without progress, and whom it has asked.
@@ -110,6 +112,7 @@ impl Status {
             must_recover: false,
             waits_for_ledger: false,
             is_quorum_recovering: false,
+            is_clock_disputed: false,
             is_disk_full: false,
             stall: None,
             awaited_height: Height(0),
@@ -171,6 +174,12 @@ impl Status {
             Role::Seated(_) if self.waits_for_ledger && self.refusing == Some(Code::CatchingUp) => {
                 Some("waiting_for_ledger")
             }
+            Role::Seated(_)
+                if self.is_clock_disputed
+                    && matches!(self.trouble(), None | Some(Code::Stalled)) =>
+            {
+                Some("clock_disputed")
+            }
             Role::Seated(_) => {
                 let code = self.trouble().or((!self.voting).then_some(Code::CatchingUp));
                 // It takes transactions meanwhile, so no refusal has this name.
@@ -202,6 +211,15 @@ mod tests {
 
     use super::*;
     use crate::driver::Clocks;
+
+    #[test]
+    fn a_member_whose_clock_is_disputed_gives_that_reason() {
+        let new = Status::new(Fixture::new(4).committee, Some(MemberId(0)));
+        for refusing in [None, Some(Code::Stalled)] {
+            let status = Status { refusing, voting: true, is_clock_disputed: true, ..new.clone() };
+            assert_eq!(status.unready(), Some("clock_disputed"));
+        }
+    }
 
     #[test]
     fn a_member_that_wakes_from_a_suspension_knows_that_its_log_is_old() {

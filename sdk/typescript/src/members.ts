@@ -12,7 +12,13 @@ const MIN_BACKOFF_MS = 250;
 const MAX_BACKOFF_MS = 5_000;
 
 /** After any of these, the member may have taken the request all the same. */
-export const IN_DOUBT: readonly Code[] = ["unreachable", "pending", "shutting_down", "internal"];
+export const IN_DOUBT: readonly Code[] = [
+  "unreachable",
+  "pending",
+  "shutting_down",
+  "no_seat",
+  "internal",
+];
 
 /** Faults of the bytes themselves. No honest member can ever have taken such a request. */
 export const NEVER_TAKEN: readonly Code[] = [

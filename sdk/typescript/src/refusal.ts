@@ -31,6 +31,7 @@ const RETRY = {
   segment_full: "later",
   out_of_order: "later",
   shutting_down: "elsewhere",
+  no_seat: "elsewhere",
   unreachable: "elsewhere",
   pending: "later",
   not_found: "later",

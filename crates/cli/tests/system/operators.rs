@@ -158,6 +158,8 @@ async fn a_member_joins_a_pruned_log_and_another_leaves_once_its_last_batch_has_
     until_readyz_says(&leaver, "leaving").await;
     stage.hit_all(Action::LedgerResume).await;
     until_readyz_says(&leaver, "standby").await;
+    let status = http_get(leaver.api_listen, "/v1/status").await.unwrap();
+    assert!(status.contains("no_seat"), "a leaver gives a false reason: {status}");
 
     // The ledger starts only once a quorum of its present committee has vouched for it.
     stage.hit(Action::Kill, MemberId(0)).await;

@@ -206,7 +206,8 @@ impl Session {
                 self.confirmed(batch).await?;
             }
             for refused in response.refused {
-                let is_leaving = |it: &v1::Refusal| it.code == Code::ShuttingDown.name();
+                let is_leaving =
+                    |it: &v1::Refusal| Code::from_name(&it.code).is_some_and(Code::is_departure);
                 // It may have lost its seat, as may all the others. Its status then leads to their
                 // successors, before the transactions have run out of members to try.
                 if refused.refusal.as_ref().is_some_and(is_leaving)

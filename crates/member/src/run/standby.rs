@@ -46,7 +46,7 @@ impl Process<'_> {
         self.plans.connector.close_ahead();
         self.write_and_publish(&mut standby, Vec::new())?;
         let had_a_seat = known.all().iter().any(|it| self.plans.keys.lock().seat_in(it).is_some());
-        let code = if had_a_seat { Code::ShuttingDown } else { Code::CatchingUp };
+        let code = if had_a_seat { Code::NoSeat } else { Code::CatchingUp };
         self.status.send_modify(|it| {
             (it.refusing, it.must_recover) = (Some(code), standby.is_recovering())
         });

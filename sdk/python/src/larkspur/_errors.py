@@ -45,7 +45,7 @@ _CODES = {
     Retry.CHECK_FATE: """expired clock_ahead lifetime_too_long ledger_only committee_only
         already_sequenced""",
     Retry.ELSEWHERE: """overloaded catching_up stalled disk_full shutting_down unreachable pruned
-        read_only ledger_mismatch internal""",
+        read_only no_seat ledger_mismatch internal""",
     Retry.LATER: "segment_full pending not_found inbox_full gap rate_limited out_of_order",
 }
 RETRY_BY_CODE = {code: retry for retry, codes in _CODES.items() for code in codes.split()}

@@ -14,7 +14,7 @@ from ._transaction import Transaction
 # Faults of the bytes themselves: no member can have taken them, whatever its clock says.
 PERMANENT = {"malformed", "oversized", "bad_signature", "wrong_network", "ledger_only"}
 # Answers after which the member may still have the transaction.
-IN_DOUBT = {"unreachable", "pending", "shutting_down", "internal"}
+IN_DOUBT = {"unreachable", "pending", "shutting_down", "no_seat", "internal"}
 # Bounds on the pause before a member that refused is asked again.
 _MIN_PAUSE_S = 0.1
 _MAX_PAUSE_S = 5.0
