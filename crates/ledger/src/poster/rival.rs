@@ -10,8 +10,10 @@ use tokio::time::Instant;
 
 /// A probe shows that the ledger's link has room if it takes no longer than this, and the round
 /// trips in which TCP's window opens to its size.
-const QUICK_PROBE: Duration = Duration::from_millis(500);
+pub(super) const QUICK_PROBE: Duration = Duration::from_millis(500);
 const SLOW_START_ROUND_TRIPS: u32 = 9;
+/// A poll has waited in a queue if it takes this much longer than the shortest.
+const QUEUE_DELAY: Duration = Duration::from_millis(50);
 /// The ledger gains on the log if it advances this many times as far.
 const GAIN: f64 = 1.2;
 /// After probes have filled the link, the next ones come about this far apart, so that whoever has
@@ -48,6 +50,8 @@ impl Progress {
 pub(super) struct LostProbe {
     pub(super) batches: usize,
     pub(super) took: Duration,
+    /// How long a poll took while the probe was under way, or zero if none was made.
+    pub(super) poll_took: Duration,
 }
 
 #[derive(Clone, Copy)]
@@ -63,6 +67,8 @@ pub(super) struct Rivals {
     members: u32,
     /// At the last poll. Progress is judged over whole cycles, so no time goes unobserved.
     polled: Progress,
+    /// How long that poll took.
+    poll_took: Duration,
     /// The shortest time that a call to the ledger has taken.
     round_trip: Duration,
     /// For the last probe that was lost.
@@ -73,11 +79,19 @@ pub(super) struct Rivals {
 
 impl Rivals {
     pub(super) fn new(members: usize, now: Progress, round_trip: Duration) -> Self {
-        Self { members: members as u32, polled: now, round_trip, backoff: None, slow_since: None }
+        Self {
+            members: members as u32,
+            polled: now,
+            poll_took: round_trip,
+            round_trip,
+            backoff: None,
+            slow_since: None,
+        }
     }
 
     /// Notes a poll, and returns the one before.
     pub(super) fn note_poll(&mut self, now: Progress, round_trip: Duration) -> Progress {
+        self.poll_took = round_trip;
         self.round_trip = self.round_trip.min(round_trip);
         std::mem::replace(&mut self.polled, now)
     }
@@ -95,7 +109,11 @@ impl Rivals {
         let slow_for = self.slow_since.map_or(Duration::ZERO, |began| since - began);
         let longest = round.max(slow_for * BACKOFF_FACTOR);
         let spacing = (probe.took.min(PROBE_SPACING) * self.members).min(longest);
-        if !self.is_quick(probe) && waited < spacing.mul_f64(jitter) {
+        // Whoever probes next brings the queue back or moves the ledger, so the others go on pausing.
+        let is_link_idle = self.has_queued(probe.poll_took)
+            && !self.has_queued(self.poll_took)
+            && now.posted <= before.posted;
+        if !self.is_quick(probe) && !is_link_idle && waited < spacing.mul_f64(jitter) {
             return true;
         }
         let backoff = probe.took * BACKOFF_FACTOR * self.members;
@@ -119,6 +137,10 @@ impl Rivals {
         self.slow_since = began.filter(|_| !self.is_quick(probe));
     }
 
+    fn has_queued(&self, poll_took: Duration) -> bool {
+        poll_took > self.round_trip + QUEUE_DELAY
+    }
+
     fn is_quick(&self, probe: LostProbe) -> bool {
         probe.took <= QUICK_PROBE + SLOW_START_ROUND_TRIPS * self.round_trip
     }
@@ -135,13 +157,30 @@ mod tests {
     }
 
     fn yields_with_round(round_s: u64, took_ms: u64, after_s: u64, advance: u64) -> bool {
+        yields_with_polls([10, 10], round_s, took_ms, after_s, advance)
+    }
+
+    /// The first poll was made beside the probe, and the second just now.
+    fn yields_with_polls(
+        polls_ms: [u64; 2],
+        round_s: u64,
+        took_ms: u64,
+        after_s: u64,
+        advance: u64,
+    ) -> bool {
+        let [poll_took, last_poll_took] = polls_ms.map(Duration::from_millis);
         let lost = Instant::now() + Duration::from_millis(took_ms);
         let at = lost + Duration::from_secs(after_s - 8);
         let before = Progress { at, posted: Height(0), certified: Height(1_000) };
         let at = lost + Duration::from_secs(after_s);
         let now = Progress { at, posted: Height(advance), certified: Height(1_400) };
         let mut rivals = Rivals::new(31, before, Duration::from_millis(10));
-        rivals.back_off(LostProbe { batches: 10, took: Duration::from_millis(took_ms) }, lost, 0.5);
+        rivals.back_off(
+            LostProbe { batches: 10, took: Duration::from_millis(took_ms), poll_took },
+            lost,
+            0.5,
+        );
+        rivals.note_poll(now, last_poll_took);
         rivals.should_yield(before, now, Duration::from_secs(round_s))
     }
 
@@ -168,7 +207,16 @@ mod tests {
         assert!(yields_with_round(4, 10_000, 8, 0));
     }
 
-    /// The member cannot tell that the link has recovered, and G14 allows two thirds of a round.
+    #[test]
+    fn the_pause_after_a_long_slow_spell_ends_once_the_link_is_idle() {
+        let yields = yields_with_polls([900, 12], 4, 30_000, 8, 0);
+        assert!(!yields, "nobody posts, though the ledger has stood still for 8 s");
+        assert!(yields_with_polls([900, 200], 4, 30_000, 8, 0), "the link is still full");
+        assert!(yields_with_polls([900, 12], 4, 30_000, 8, 1), "somebody else is posting");
+    }
+
+    /// Polls stayed quick, as under fair queueing, so the member cannot tell that the link has recovered.
+    /// G14 allows two thirds of a round.
     #[test]
     #[should_panic(expected = "nobody posts")]
     fn known_issue_a_long_slow_spell_delays_posting_beyond_a_short_round() {
