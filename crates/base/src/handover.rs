@@ -72,18 +72,26 @@ impl Settlement {
     }
 }
 
-/// Gives the node at `url` each closing proof that it lacks, and may take.
-pub async fn offer(url: String, known: &Committees, settled: &Settlement) -> Result<(), Refusal> {
+/// Gives the node at `url` each closing proof that it lacks, and may take. Without `settled`, the
+/// claim is that no batch has settled yet.
+pub async fn offer<'a>(
+    url: String,
+    known: &Committees,
+    settled: impl Into<Option<&'a Settlement>>,
+) -> Result<(), Refusal> {
+    let settled = settled.into();
+    let open_epoch = settled.map_or(0, Settlement::open_epoch);
     let (mut node, mut offered) = (HandoverClient::new(dial(url).await?), None::<&ClosingProof>);
     loop {
         let closing_proof = offered.map(Codec::to_bytes).unwrap_or_default().into();
-        let request = OfferRequest { closing_proof, settlement: settled.to_bytes().into() };
+        let settlement = settled.map(Codec::to_bytes).unwrap_or_default().into();
+        let request = OfferRequest { closing_proof, settlement };
         let answer =
             timeout(offered.map_or(ANSWER_TIME, |_| CHECK_TIME), node.offer(request)).await;
         let epoch = answer.map_err(|_| Code::Unreachable)??.into_inner().epoch;
         let last = offered.map(|it| it.header().epoch);
         offered = known.closings_from(epoch).first().filter(|it| Some(it.header().epoch) > last);
-        if offered.is_none() || (epoch >= settled.open_epoch() && !has_contract(known)) {
+        if offered.is_none() || (epoch >= open_epoch && !has_contract(known)) {
             return Ok(());
         }
     }
@@ -114,12 +122,15 @@ struct Service {
 
 impl Service {
     /// Only a watcher can settle a closing proof on Ethereum, and it may have to get that from this node.
-    async fn require_nothing_later_settled(&self, round: &FinalRound) -> Result<(), Refusal> {
+    async fn require_nothing_later_settled(
+        &self,
+        claim: Option<&Settlement>,
+    ) -> Result<(), Refusal> {
         let is_current = self.ledger.is_current().await?;
-        let newest = self.ledger.newest_round().await?.filter(|_| is_current);
-        let is_last =
-            newest.is_some_and(|it| it.header.settled_digest == round.header.settled_digest);
-        Ok(is_last.then_some(()).ok_or(Error::NotOnChain)?)
+        let newest = self.ledger.newest_round().await?.filter(|it| it.header.settled_height.0 > 0);
+        let is_last = newest.map(|it| it.header.settled_digest)
+            == claim.map(|it| it.round.header.settled_digest);
+        Ok((is_current && is_last).then_some(()).ok_or(Error::NotOnChain)?)
     }
 
     /// A contract signs nothing, so its round is compared with what this node's own Ethereum node says.
@@ -139,11 +150,13 @@ impl Handover for Service {
         let (connection, known) = (Connection::of(&request)?, self.known.clone());
         let verify = move || Ok(verify(request.into_inner(), &known())?);
         let (settlement, proof) = connection.work(verify).await?;
-        if let Some((settlement, proof)) = settlement.as_ref().zip(proof) {
-            if proof.header().epoch >= settlement.open_epoch() {
-                self.require_nothing_later_settled(&settlement.round).await?;
-            } else if has_contract(&(self.known)()) {
-                self.require_on_chain(&settlement.round).await?;
+        if let Some(proof) = proof {
+            match settlement.as_ref().filter(|it| proof.header().epoch < it.open_epoch()) {
+                None => self.require_nothing_later_settled(settlement.as_ref()).await?,
+                Some(it) if has_contract(&(self.known)()) => {
+                    self.require_on_chain(&it.round).await?
+                }
+                Some(_) => {}
             }
             (self.learn)(proof).await;
         }
@@ -166,22 +179,22 @@ fn verify(
     }
     let proof = ClosingProof::from_bytes(closing_proof)?;
     let epoch = proof.header().epoch;
+    let may_be_open = has_contract(known) && epoch == known.newest().epoch();
     let is_open = |it: &Settlement| {
-        has_contract(known)
-            && epoch == known.newest().epoch()
-            && (1..=epoch).contains(&it.open_epoch())
-            && it.first_conflict(known).is_none()
+        may_be_open && (1..=epoch).contains(&it.open_epoch()) && it.first_conflict(known).is_none()
     };
     let settles =
         |it: &Settlement| (it.headers.contains(proof.header()) || is_open(it)) && it.is_linked();
-    let settlement = settlement.filter(settles).ok_or(Error::Mismatch("the settled headers"))?;
-    match settlement.round.verify(known.pinned()) {
-        Ok(()) | Err(Error::NeedsChain) => {}
-        Err(error) => return Err(error),
+    if !settlement.as_ref().map_or(may_be_open, settles) {
+        return Err(Error::Mismatch("the settled headers"));
+    }
+    match settlement.as_ref().map(|it| it.round.verify(known.pinned())) {
+        None | Some(Ok(()) | Err(Error::NeedsChain)) => {}
+        Some(Err(error)) => return Err(error),
     }
     let is_news = match known.clone().learn(&proof) {
         Err(Error::RivalClosing { .. }) => true,
         learnt => learnt?,
     };
-    Ok((Some(settlement), is_news.then_some(proof)))
+    Ok((settlement, is_news.then_some(proof)))
 }

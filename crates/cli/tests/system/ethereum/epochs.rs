@@ -106,16 +106,27 @@ async fn an_offered_closing_proof_is_taken_only_if_the_contract_has_settled_it()
 
 #[tokio::test]
 async fn an_unsettled_closing_proof_is_taken_only_while_the_contract_has_its_epoch_open() {
+    offer_before_and_after_it_settles(true).await;
+}
+
+#[tokio::test]
+async fn so_is_one_that_was_made_before_any_batch_had_settled() {
+    offer_before_and_after_it_settles(false).await;
+}
+
+async fn offer_before_and_after_it_settles(has_a_batch_settled: bool) {
     let bare @ Bare { first, node, .. } = &Bare::deploy().await;
     let mut log = first.log();
-    let last = log.append(1, Vec::new());
-    bare.post([last.clone()], log.history.root()).await;
+    let last = has_a_batch_settled.then(|| log.append(1, Vec::new()));
+    if let Some(last) = &last {
+        bare.post([last.clone()], log.history.root()).await;
+    }
     let closing = log.close(2, &first.successor(4..8, |_| ()));
     let (committee, dir) = (&first.committee, tempfile::tempdir().unwrap());
     let mut known = Committees::from(committee.clone());
     known.learn(&ClosingProof::of(&closing).unwrap()).unwrap();
-    let round = node.newest().await.unwrap().unwrap().unsigned();
-    let claim = Settlement::of(&known, round, last.header().clone()).unwrap();
+    let round = node.newest().await.unwrap().map(RoundHeader::unsigned);
+    let claim = last.map(|it| Settlement::of(&known, round.unwrap(), it.header().clone()).unwrap());
 
     let wiped =
         larkspur_base::Node { committee, dir: dir.path(), url: "http://127.0.0.1:0", member: None };
@@ -131,7 +142,7 @@ async fn an_unsettled_closing_proof_is_taken_only_while_the_contract_has_its_epo
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
     tokio::spawn(larkspur_api::server::serve(listener, router, Default::default(), pending()));
-    let offer = async || handover::offer(url.clone(), &known, &claim).await.is_ok();
+    let offer = async || handover::offer(url.clone(), &known, claim.as_ref()).await.is_ok();
     until("it answers", async || offer().await).await;
     assert_eq!(*learnt.borrow(), 1);
     bare.post([closing], log.history.root()).await;
