@@ -32,6 +32,7 @@ use crate::{
     gateway::Routes,
     input::Input,
     keys::{KeyRing, Seat},
+    readiness,
     status::Standby,
     upgrade,
 };
@@ -118,7 +119,14 @@ impl Plans {
         if self.status.borrow().must_recover {
             return Err(refusal("it has lost its safety state"));
         }
-        self.require_ready_for(&next)
+        self.require_ready_for(&next)?;
+        // A process that finds its nonce in the closing block needs no word from the ledger (N8, R19).
+        let has_accepted = plan.acceptances.iter().any(|it| it.nonce == self.nonce);
+        if self.status.borrow().waits_for_ledger && !has_accepted {
+            let why = "it has restarted since it accepted the plan, and would wait for the ledger";
+            return Err(Refusal::new(Code::CatchingUp, why));
+        }
+        Ok(())
     }
 
     fn require_ready_for(&self, next: &Committee) -> Result<(), Refusal> {
@@ -199,9 +207,11 @@ impl Plans {
         }
     }
 
-    /// Gives the replica of `epoch` each plan that is submitted, and in the end the closing proof.
+    /// Gives the replica of `epoch` each plan that is submitted, the checks that it asks for,
+    /// and in the end the closing proof.
     pub async fn pass_on(self: Arc<Self>, epoch: u64, inputs: mpsc::Sender<Input>) -> Option<()> {
         let mut submitted = self.submitted.subscribe();
+        let mut checks = std::pin::pin!(readiness::answer_replica(&self.status, &inputs));
         loop {
             let plan = submitted.borrow_and_update().clone();
             if let Some(plan) = plan {
@@ -209,6 +219,7 @@ impl Plans {
             }
             tokio::select! {
                 changed = submitted.changed() => changed.ok()?,
+                ended = &mut checks => return ended,
                 proof = self.epochs.closing_of(epoch) => {
                     return inputs.send(Event::Closed(proof).into()).await.ok();
                 }

@@ -1,27 +1,71 @@
 //! Whether a planned committee could begin to work (N14). A closed epoch cannot be opened again, so
-//! whoever submits a plan asks first, and members check what the plan itself shows.
+//! whoever submits a plan asks first, and so does each member before it proposes the plan or votes for it.
 
 use std::{collections::BTreeMap, time::Duration};
 
-use futures::future::join_all;
+use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use larkspur_api::v1::{
     MemberStatus, PlanRequest, StatusRequest, member_client::MemberClient,
     plans_client::PlansClient,
 };
 use larkspur_proof::{Committee, MemberId, Plan, codec::Codec};
-use tokio::time::timeout;
+use larkspur_protocol::Event;
+use tokio::{
+    sync::{mpsc, watch},
+    time::timeout,
+};
 use tonic::{Code, Status};
 
-use crate::epochs::dial;
+use crate::{epochs::dial, input::Input};
 
 const ANSWER_TIME: Duration = Duration::from_secs(3);
 
 /// One sentence for each member of `next` that would count toward f from the start. Each of the others
 /// has shown that it holds the plan, and all of them are linked to each other.
 pub async fn unready_members(plan: &Plan, next: &Committee) -> Vec<String> {
-    let urls = next.file().members.iter().map(|it| it.url.clone());
-    let answers = join_all(Vec::from_iter(urls.map(|url| ask(url, plan)))).await;
-    flaws(plan, next, &answers)
+    survey(plan, next, next.size()).await
+}
+
+/// Checks the plan that the replica last asked about, each time that it asks.
+pub(crate) async fn answer_replica(
+    status: &watch::Sender<crate::Status>,
+    inputs: &mpsc::Sender<Input>,
+) -> Option<()> {
+    let (mut changes, mut reported) = (status.subscribe(), Vec::new());
+    let current = status.borrow().committee.clone();
+    loop {
+        let mut plan = None;
+        changes.wait_for(|it| it.plan_to_check.is_some()).await.ok()?;
+        status.send_modify(|it| plan = it.plan_to_check.take());
+        let Some(plan) = plan else { continue };
+        let Ok(next) = plan.next(&current) else { continue };
+        let unready = survey(&plan, &next, next.quorum()).await;
+        if next.size() - unready.len() >= next.quorum() {
+            inputs.send(Event::PlanReady(plan).into()).await.ok()?;
+        } else if unready != reported {
+            let why = unready.join("; ");
+            tracing::warn!(why, "the plan waits, as the next committee would lack a quorum");
+            reported = unready;
+        }
+    }
+}
+
+/// Asks all of `next`, but waits for no more answers once `enough` members are ready.
+async fn survey(plan: &Plan, next: &Committee, enough: usize) -> Vec<String> {
+    let (mut calls, mut answers) = (FuturesUnordered::new(), Vec::new());
+    for (index, member) in next.file().members.iter().enumerate() {
+        calls.push(ask(member.url.clone(), plan).map(move |answer| (index, answer)));
+        answers.push(None);
+    }
+    let mut unready = Vec::new();
+    while let Some((index, answer)) = calls.next().await {
+        answers[index] = answer;
+        unready = flaws(plan, next, &answers);
+        if next.size() - unready.len() >= enough {
+            break;
+        }
+    }
+    unready
 }
 
 fn flaws(plan: &Plan, next: &Committee, answers: &[Option<Answer>]) -> Vec<String> {

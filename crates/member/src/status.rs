@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use larkspur_api::{Code, uptime::Uptime};
-use larkspur_proof::{Committee, Digest, FinalRound, Height, MemberId, MemberSet};
+use larkspur_proof::{Committee, Digest, FinalRound, Height, MemberId, MemberSet, Plan};
 use larkspur_protocol::Load;
 
 /// The release of this build.
@@ -62,6 +62,8 @@ pub struct Status {
     pub role: Role,
     /// The plan that it holds.
     pub plan: Option<PlanStatus>,
+    /// A plan whose committee the replica wants checked (N14).
+    pub plan_to_check: Option<Arc<Plan>>,
     /// Why it takes no transactions: `catching_up`, `stalled`, `disk_full`, `segment_full`,
     /// `ledger_mismatch`, `shutting_down` or `no_seat`.
     pub refusing: Option<Code>,
@@ -106,6 +108,7 @@ impl Status {
             committee,
             role: seat.map_or(Role::Standby(Standby::Behind), Role::Seated),
             plan: None,
+            plan_to_check: None,
             refusing: Some(Code::CatchingUp),
             voting: false,
             abstaining: false,

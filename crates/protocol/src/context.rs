@@ -16,6 +16,7 @@ use crate::{
     outbox::Outbox,
     pace::Pace,
     peers::{Buckets, Peers},
+    readiness::Readiness,
     relief::Relief,
     scale::Scale,
 };
@@ -37,6 +38,7 @@ pub struct Context {
     /// Whether the member has more to go by than disks that may all be old (R19).
     pub is_informed: bool,
     pub peers: Peers,
+    pub readiness: Readiness,
     pub relief: Relief,
     pub buckets: Buckets,
     pub outbox: Outbox,

@@ -78,6 +78,7 @@ impl Member {
             fetcher: Fetcher::new(&committee, me),
             cx: Context {
                 is_informed: true,
+                readiness: Default::default(),
                 clock: Clock::new(Now::default()),
                 rng: ChaCha20Rng::from_seed([0; 32]),
                 scale: Default::default(),

@@ -105,6 +105,10 @@ impl Outbox {
         self.actions.push(Action::ReportFork(rival));
     }
 
+    pub fn check_plan(&mut self, plan: std::sync::Arc<larkspur_proof::Plan>) {
+        self.actions.push(Action::CheckPlan(plan));
+    }
+
     pub fn take(&mut self) -> Actions {
         Actions(std::mem::take(&mut self.actions))
     }

@@ -133,6 +133,11 @@ impl Voter {
                     && cx.clock.passed(self.voted_ms, pace_ms));
             let load = block.load();
             let may_skip = pacemaker.accepts_skip(block.view, block.views_ended, cx.clock.now_ms);
+            // A block with a QC has passed honest members' checks (N14), and may be committed anyway.
+            let plan = block.plan.as_ref().filter(|_| !has_qc);
+            if plan.is_some_and(|plan| !cx.readiness.check(&cx.clock, &mut cx.outbox, plan)) {
+                return;
+            }
             if has_room && may_skip && !is_backed_up(safety.writes()) && safety.vote(id, unix_ms) {
                 self.voted_ms = cx.clock.now_ms;
                 cx.disk.on_voted(load);
@@ -226,9 +231,11 @@ fn ids(blocks: &Blocks) -> impl DoubleEndedIterator<Item = BlockId> {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
     use larkspur_proof::fixtures::Fixture;
 
-    use crate::fixtures::Member;
+    use crate::{Action, fixtures::Member};
 
     #[test]
     fn a_closing_block_gets_a_vote_only_if_a_quorum_accepted_it_with_their_safety_states() {
@@ -241,7 +248,30 @@ mod tests {
             for (key, nonce) in next.identities.iter().zip(nonces) {
                 plan.accept(&fixture.committee, key, nonce).unwrap();
             }
-            assert_eq!(member.votes_for_block_with(0, Some(plan.into())), votes, "{nonces:?}");
+            let plan = Arc::new(plan);
+            member.cx.readiness.on_passed(&member.cx.clock, plan.clone());
+            assert_eq!(member.votes_for_block_with(0, Some(plan)), votes, "{nonces:?}");
+        }
+    }
+
+    #[test]
+    fn a_closing_block_gets_a_vote_only_if_its_committee_has_just_been_found_ready() {
+        for (checked_ago_ms, votes) in [(None, false), (Some(3_000), false), (Some(2_999), true)] {
+            let mut member = Member::leader_of(0);
+            let fixture = Fixture::new(member.cx.committee.size());
+            let next = fixture.successor(10..14, |_| ());
+            let mut plan = fixture.plan(&next, u64::MAX);
+            for key in &next.identities {
+                plan.accept(&fixture.committee, key, 1).unwrap();
+            }
+            let plan = Arc::new(plan);
+            if let Some(ago_ms) = checked_ago_ms {
+                member.cx.readiness.on_passed(&member.cx.clock, plan.clone());
+                member.cx.clock.now_ms += ago_ms;
+            }
+            assert_eq!(member.votes_for_block_with(0, Some(plan)), votes, "{checked_ago_ms:?}");
+            let mut actions = member.cx.outbox.take().into_iter();
+            assert_eq!(actions.any(|it| matches!(it, Action::CheckPlan(_))), !votes);
         }
     }
 

@@ -4,6 +4,7 @@ use std::{
     fs::{self, File},
     os::unix::fs::{PermissionsExt, symlink},
     path::{Path, PathBuf},
+    process::Stdio,
 };
 
 use larkspur_client::{Client, MemberStatus, Options, Route};
@@ -305,13 +306,22 @@ async fn a_plan_that_another_has_submitted_meanwhile_is_not_called_refused() {
     stage.hit(Action::Kill, MemberId(3)).await;
     sign(dir, &FOUNDERS[..1], &plan(dir, "").await).await;
     stage.till.confirm(1).await;
-    let another = async {
-        let holds_it = |it: &MemberStatus| it.plan.is_some_and(|it| it.to_string() == digest);
-        stage.status_once(MemberId(0), "is shown the plan", holds_it).await;
-        let plan = Plan::from_bytes(fs::read(dir.join("signed.lkpl")).unwrap()).unwrap();
-        operator::submit(&plan, &stage.cluster.committee().file().members).await
-    };
-    assert_eq!(tokio::join!(run(dir, "epoch submit signed.lkpl"), another).0["epoch"], 2);
+    let mut command = Command::new(BINARY);
+    command.args(["epoch", "submit", "signed.lkpl", "--json"]).current_dir(dir);
+    command.env("LARKSPUR_COMMITTEE", "committee.json");
+    let first = command.stdout(Stdio::piped()).kill_on_drop(true).spawn().unwrap();
+    let pid = rustix::process::Pid::from_raw(first.id().unwrap() as i32).unwrap();
+    let holds_it = |it: &MemberStatus| it.plan.is_some_and(|it| it.to_string() == digest);
+    stage.status_once(MemberId(0), "is shown the plan", holds_it).await;
+    // So it never sees the next committee ready.
+    kill_process(pid, Signal::STOP).unwrap();
+    let _process = joiner.start();
+    until_readyz_says(&joiner.config, "standby").await;
+    run(dir, "epoch submit signed.lkpl").await;
+    kill_process(pid, Signal::CONT).unwrap();
+    let ended = first.wait_with_output().await.unwrap();
+    assert!(ended.status.success(), "{ended:?}");
+    assert_eq!(serde_json::from_slice::<Value>(&ended.stdout).unwrap()["epoch"], 2);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -660,11 +670,9 @@ async fn a_spare_that_is_short_of_disk_says_so_and_accepts_no_plan() {
     assert_refused(dir, &signing("spare", &digest), 4, "min_free_disk_mib").await;
 }
 
-/// Their restarts lose the nonces in the plan (N8), so only what they heard in standby informs them (R19).
-#[tokio::test(flavor = "multi_thread")]
-async fn joiners_that_restarted_after_signing_take_over_while_the_ledger_is_down() {
-    let mut stage = Stage::start(committee_of(4)).await;
-    let dir = &stage.cluster.layout().dir().to_owned();
+/// Three joiners that have signed a plan to replace three founders.
+async fn joiners_with_a_plan(stage: &Stage) -> Vec<(Joiner, Child)> {
+    let dir = stage.cluster.layout().dir();
     let (mut joiners, mut changes) = (Vec::new(), Vec::new());
     for (name, leaver) in ["a", "b", "c"].into_iter().zip(FOUNDERS) {
         let joiner = Joiner::set_up(&stage, name).await;
@@ -675,6 +683,24 @@ async fn joiners_that_restarted_after_signing_take_over_while_the_ledger_is_down
     }
     let digest = plan(dir, &changes.join(" ")).await;
     sign(dir, &[&FOUNDERS[..], &["a", "b", "c"]].concat(), &digest).await;
+    joiners
+}
+
+async fn until_they_are_in_sync(joiners: &[(Joiner, Child)]) {
+    for (joiner, _) in joiners {
+        let is_voting =
+            |text: String| ["ok", "abstaining"].iter().any(|it| text.trim_end().ends_with(it));
+        let readyz = async || http_get(joiner.config.admin_listen, "/readyz").await;
+        until("a joiner is in sync", async || readyz().await.is_some_and(is_voting)).await;
+    }
+}
+
+/// Their restarts lose the nonces in the plan (N8), so only what they heard in standby informs them (R19).
+#[tokio::test(flavor = "multi_thread")]
+async fn joiners_that_restarted_after_signing_take_over_while_the_ledger_is_down() {
+    let mut stage = Stage::start(committee_of(4)).await;
+    let dir = &stage.cluster.layout().dir().to_owned();
+    let mut joiners = joiners_with_a_plan(&stage).await;
     for (joiner, process) in &mut joiners {
         process.kill().await.unwrap();
         let log = dir.join(format!("logs/{}.log", joiner.name));
@@ -687,10 +713,33 @@ async fn joiners_that_restarted_after_signing_take_over_while_the_ledger_is_down
     // It is refused until the joiners have caught up and linked again.
     let is_taken = async || larkspur(dir, "epoch submit plan.lkpl").await.0 == 0;
     until("the plan is taken", is_taken).await;
-    for (joiner, _) in &joiners {
-        let is_voting =
-            |text: String| ["ok", "abstaining"].iter().any(|it| text.trim_end().ends_with(it));
-        let readyz = async || http_get(joiner.config.admin_listen, "/readyz").await;
-        until("a joiner is in sync", async || readyz().await.is_some_and(is_voting)).await;
+    until_they_are_in_sync(&joiners).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_plan_waits_for_joiners_that_restarted_while_the_ledger_was_down() {
+    let mut stage = Stage::start(committee_of(4)).await;
+    let dir = &stage.cluster.layout().dir().to_owned();
+    let mut joiners = joiners_with_a_plan(&stage).await;
+    stage.cluster.kill_ledger().await;
+    for (joiner, process) in &mut joiners {
+        process.kill().await.unwrap();
+        *process = joiner.start();
+        until_readyz_says(&joiner.config, "standby").await;
     }
+    let why = "would wait for the ledger";
+    assert_refused(dir, "epoch submit plan.lkpl", 4, why).await;
+
+    // Anyone who has the signed plan can leave out the command's check.
+    let plan = Plan::from_bytes(fs::read(dir.join("plan.lkpl")).unwrap()).unwrap();
+    let answers = operator::submit(&plan, &stage.cluster.committee().file().members).await;
+    assert!(answers.iter().all(Result::is_ok), "{answers:?}");
+    for founder in FOUNDERS {
+        let log = dir.join(format!("logs/{founder}.log"));
+        until("a member says why", async || fs::read_to_string(&log).unwrap().contains(why)).await;
+    }
+    assert_eq!(stage.till.confirm(1).await[0].header().epoch, 1);
+
+    stage.cluster.heal_all().await.unwrap();
+    until_they_are_in_sync(&joiners).await;
 }

@@ -202,6 +202,9 @@ impl Process<'_> {
             self.custody().until_kept(known.newest(), oldest..=last_signed).await;
         }
         loop {
+            let waits = !self.member.informed.is_set() && self.standby_answer.event().is_none();
+            self.status
+                .send_if_modified(|it| std::mem::replace(&mut it.waits_for_ledger, waits) != waits);
             let is_level = self.gateway.newest().is_some_and(|it| feeds.is_recent(&it.header));
             self.show(if is_level { status::Standby::Level } else { status::Standby::Behind });
             sleep(PAUSE).await;

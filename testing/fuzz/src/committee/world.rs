@@ -217,7 +217,10 @@ impl World {
             ) if me == BYZANTINE => {}
             Action::ReportFork(rival) => panic!("{me} reports a fork: {rival:?}"),
             Action::Blame(peer, what) => assert_eq!(peer, BYZANTINE, "{me} blames it for {what}"),
-            Action::ReadLedger { .. } | Action::Refuse(..) | Action::Closed(_) => {}
+            Action::ReadLedger { .. }
+            | Action::Refuse(..)
+            | Action::Closed(_)
+            | Action::CheckPlan(_) => {}
         }
         None
     }

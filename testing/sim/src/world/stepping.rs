@@ -144,6 +144,8 @@ impl World<'_> {
                     self.judge(Promise::Blameless.broken(format!("{host} blamed {peer}: {what}")));
                 }
             }
+            // Every check passes, which is the harder case: a fault may come just after a real one.
+            Action::CheckPlan(plan) => self.send_event(0, host, Event::PlanReady(plan)),
             Action::ReportFork(rival) if is_honest => {
                 self.outcome.epochs.forks_reported += 1;
                 if self.scenario.twins.len() <= self.scenario.max_faulty() {
