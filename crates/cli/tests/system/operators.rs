@@ -675,7 +675,7 @@ async fn joiners_with_a_plan(stage: &Stage) -> Vec<(Joiner, Child)> {
     let dir = stage.cluster.layout().dir();
     let (mut joiners, mut changes) = (Vec::new(), Vec::new());
     for (name, leaver) in ["a", "b", "c"].into_iter().zip(FOUNDERS) {
-        let joiner = Joiner::set_up(&stage, name).await;
+        let joiner = Joiner::set_up(stage, name).await;
         let process = joiner.start();
         until_readyz_says(&joiner.config, "standby").await;
         joiners.push((joiner, process));
