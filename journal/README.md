@@ -797,6 +797,39 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [2010](2010-verdicts-on-what-the-manuals-conceded.md) Verdicts on what the manuals of 0.2.0 conceded.
 - [2098](2098-leads-and-a-review-of-the-fixes-from-1800-on.md) Leads, and a review of the fixes from 1800 on.
 - [2099](2099-what-the-fixes-from-1800-on-cost.md) What the fixes from 1800 on cost.
+- [2100](2100-bug-a-torn-backup-beyond-the-archive-did-not-start.md) A torn backup beyond the archive did not start.
+- [2101](2101-bug-the-ledger-blamed-its-current-directory.md) The ledger blamed its current directory.
+- [2102](2102-bug-the-ledger-signed-without-its-run-note.md) The ledger signed without its run note.
+- [2103](2103-bug-the-reserve-did-not-grow-with-the-committee.md) The members' reserve did not grow with the committee.
+- [2104](2104-bug-a-sender-confirmed-a-jump-that-a-quorum-denied.md) A sender confirmed a jump of the clock that a quorum denied.
+- [2105](2105-bug-a-restore-fails-on-lost-headers-without-their-tree.md) A restore fails on lost headers without their tree.
+- [2120](2120-bug-a-wiped-member-skipped-what-its-archives-lacked.md) With the stand-in, a wiped member skipped what its archives lacked.
+- [2121](2121-bug-nodes-pruned-by-an-archive-under-a-mount-point.md) Nodes pruned by an archive under a mount point.
+- [2122](2122-bug-a-restarted-member-stopped-pruning.md) A restarted member stopped pruning.
+- [2123](2123-bug-a-missing-read-archive-stopped-a-wiped-follower.md) A missing `--read-archive` stopped a wiped follower.
+- [2124](2124-bug-verify-did-not-list-the-missing-last-rounds.md) `archive verify --to` did not list the missing last rounds.
+- [2125](2125-bug-skipping-history-needed-the-ledger.md) An archive without its first chunk started no follower while the ledger was down.
+- [2140](2140-bug-an-ordered-transaction-followed-a-mistyped-id-in-flight.md) An ordered transaction followed a mistyped id of one in flight.
+- [2141](2141-bug-a-change-went-to-joiners-that-waited-for-the-ledger.md) A change went to joiners that had to wait for the ledger.
+- [2142](2142-bug-a-leaver-said-that-it-was-shutting-down.md) A leaver said that it was shutting down.
+- [2143](2143-bug-a-disputed-clock-had-no-name.md) A member whose clock the ledger disputed gave no reason.
+- [2144](2144-bug-two-moves-stopped-settlement-on-ethereum.md) Two kinds of move stopped settlement on Ethereum.
+- [2145](2145-bug-posting-paused-on-an-idle-link.md) Posting stayed paused on an idle link.
+- [2146](2146-waiting-for-an-idle-link-posted-nothing.md) Waiting for an idle link posted nothing.
+- [2180](2180-bug-a-slow-clock-ended-a-copys-search-early.md) A slow clock ended a copy's search early.
+- [2181](2181-bug-a-copy-did-not-know-a-raised-lifetime.md) A copy did not know a raised lifetime.
+- [2182](2182-bug-a-damaged-found-file-paid-again.md) A damaged `found` file paid again.
+- [2183](2183-bug-a-payment-without-a-search-hid-the-gap.md) A payment without a search hid what a copy lacked.
+- [2184](2184-bug-a-mark-without-its-time-was-a-new-wallet.md) A mark without its time was a new wallet.
+- [2185](2185-bug-the-placeholder-of-a-paid-key-was-dead.md) The placeholder of a paid key was dead.
+- [2186](2186-bug-a-rust-wallet-signed-beyond-the-greatest-lifetime.md) A Rust wallet signed beyond the greatest lifetime.
+- [2187](2187-bug-a-follower-could-withhold-a-forced-proof.md) A follower could withhold a forced proof from Python and TypeScript.
+- [2188](2188-bug-a-worker-aborted-if-grpc-was-imported-first.md) A forked worker aborted if `grpc` was imported first.
+- [2189](2189-bug-a-mark-dated-ahead-hid-the-gap.md) A mark that was dated ahead hid what a copy lacked.
+- [2190](2190-bug-a-large-copy-overran-its-deadline.md) A large copy overran its deadline.
+- [2191](2191-bug-a-kept-search-remembered-a-void-slot.md) A kept search remembered a void slot.
+- [2192](2192-bug-forcing-again-gave-a-void-slot-or-expired.md) On Ethereum, forcing again gave a void slot or `expired`.
+- [2193](2193-bug-two-more-copies-that-pay-again.md) Two more kinds of copy pay a key again.
 
 ## The old words
 
