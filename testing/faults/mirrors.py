@@ -69,7 +69,7 @@ def mix_with_old(disk: Disk, random: Random) -> list[str]:
 def lacking(cluster: Cluster, node: Node) -> float:
     """How much the node says that it has in one copy only, or 1 if it does not answer."""
     names = (
-        "ledger_missing_copies|ledger_damaged_batches|ledger_unscrubbed"
+        "ledger_missing_copies|ledger_damaged_batches"
         if node is cluster.ledger
         else "unmirrored_batches"
     )
