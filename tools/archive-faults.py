@@ -22,12 +22,14 @@ import time
 import urllib.request
 from collections import Counter
 from collections.abc import Callable
+from contextlib import nullcontext
 from typing import ClassVar
 
 ARCHIVE = "s3://archive/log"
 FAULTS = ["down", "forgets", "wrong_bytes", "loses", "rots"]
 FAULT_SECONDS = 25
 TIMEOUT_SECONDS = 120
+EXIT_INVALID = 3
 
 
 def s3(method: str, path: str, body: bytes = b"") -> None:
@@ -45,6 +47,8 @@ class Proxy(http.server.BaseHTTPRequestHandler):
     hits: ClassVar[Counter[str]] = Counter()
     # Objects that were written during this fault, and that it has yet to hit.
     fresh: ClassVar[dict[str, int]] = {}
+    has_deleted_head = False
+    writing_head = threading.Lock()
 
     def forward(self) -> None:
         sent = self.rfile.read(int(self.headers.get("content-length", 0)))
@@ -71,6 +75,8 @@ class Proxy(http.server.BaseHTTPRequestHandler):
             middle = len(body) // 2
             return body[:middle] + bytes([body[middle] ^ 1]) + body[middle + 1 :]
         is_hit = fault == "forgets" or (fault in ("loses", "rots") and is_data)
+        if self.command == "PUT" and self.path.endswith("/head"):
+            Proxy.has_deleted_head = False
         if self.command == "PUT" and is_hit:
             self.fresh[self.path] = sent_bytes
         # A writer asks for the length of a new object, and reads a replaced one back at once.
@@ -79,10 +85,15 @@ class Proxy(http.server.BaseHTTPRequestHandler):
         )
         if is_acknowledged and is_hit and (size := self.fresh.pop(self.path, 0)):
             self.hits[fault] += 1
+            Proxy.has_deleted_head |= self.path.endswith("/head")
             s3("PUT", self.path, bytes(size)) if fault == "rots" else s3("DELETE", self.path)
         return body
 
-    do_GET = do_HEAD = do_PUT = forward
+    do_GET = do_HEAD = forward
+
+    def do_PUT(self) -> None:
+        with self.writing_head if self.path.endswith("/head") else nullcontext():
+            self.forward()
 
     def log_message(self, format: str, *args: object) -> None:
         pass
@@ -94,10 +105,10 @@ class Network:
         self.proxied = {**os.environ, "AWS_ENDPOINT_URL": f"http://127.0.0.1:{proxy_port}"}
         self.running: dict[str, subprocess.Popen[bytes]] = {}
 
-    def run(self, arguments: str, may_fail: bool = False) -> str:
+    def run(self, arguments: str, code: int = 0) -> str:
         command = [self.binary, "--json", *arguments.split()]
         done = subprocess.run(command, capture_output=True, text=True)
-        assert may_fail or done.returncode == 0, f"{arguments}: {done.stdout} {done.stderr}"
+        assert done.returncode == code, f"{arguments}: {done.stdout} {done.stderr}"
         return done.stdout
 
     def start(self, name: str, arguments: str) -> None:
@@ -125,11 +136,13 @@ class Network:
         oldest = self.oldest()
         print(f"{when}: the ledger, the follower and the members keep from {oldest}", flush=True)
         pruned = max(oldest[0], oldest[1], min(oldest[2:])) - 1
-        lines = self.run(f"archive verify {ARCHIVE} --to {pruned}", may_fail=True).splitlines()
+        # No writer can keep a head that the store deletes, and `verify` must report just that.
+        with Proxy.writing_head:
+            expected = ["head is missing"] * Proxy.has_deleted_head
+            code = EXIT_INVALID if expected else 0
+            lines = self.run(f"archive verify {ARCHIVE} --to {pruned}", code).splitlines()
         *faults, summary = map(json.loads, lines)
-        # The head is only a hint, and a store that forgets has none.
-        excused = ["head"] if Proxy.fault == "forgets" else []
-        assert summary["batches"] == pruned and all(it["object"] in excused for it in faults), lines
+        assert summary["batches"] == pruned and [it["message"] for it in faults] == expected, lines
 
     def prunes_on(self) -> None:
         settled = self.of_ledger("settled_height")
