@@ -101,6 +101,15 @@ impl Checker<'_> {
         self.report.judge(Check::LedgerPruned, is_true, example);
     }
 
+    /// Whether the archive lacked the chunk of this height during the call.
+    pub(super) fn was_chunk_lost(&self, height: u64, call: Call) -> bool {
+        self.faults.seen.archive_losses.iter().any(|(chunk, during)| {
+            chunk + 1 == height.div_ceil(CHUNK_HEIGHTS)
+                && during.start <= call.answered_ms
+                && call.asked_ms <= during.end
+        })
+    }
+
     /// Whether the archive could not be read during the call.
     pub(super) fn was_archive_down(&self, call: Call) -> bool {
         let mut outages = self.faults.seen.archive_outages.iter();

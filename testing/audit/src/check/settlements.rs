@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, ensure};
 use prost::Message;
 
-use super::{CLOCK_SLACK_MS, Call, Check, Checker, MAX_LAG_MS, schedule::Host};
+use super::{CLOCK_SLACK_MS, Call, Check, Checker, MAX_LAG_MS, schedule::Host, survey::Tracked};
 use crate::{
     format::{FinalRound, Input, Position, decode},
     record::{Heights, Query, Server},
@@ -16,8 +16,8 @@ const MAX_SETTLED_LAG_MS: u64 = MAX_LAG_MS + 1000;
 impl Checker<'_> {
     pub(super) fn host_of(&self, server: Server) -> Host {
         match server {
-            Server::Ledger => Host::Ledger,
-            Server::Follower => Host::Member(self.faults.urls.len() as u8),
+            Server::Ledger if !self.faults.seen.is_follower_named => Host::Ledger,
+            _ => Host::Member(self.faults.urls.len() as u8),
         }
     }
 
@@ -33,6 +33,7 @@ impl Checker<'_> {
         call: Call,
         answer: Result<&[u8], &str>,
     ) -> Result<()> {
+        let server = if self.faults.seen.is_follower_named { Server::Follower } else { server };
         if let Err(code) = answer {
             *self.report.refusals.entry(format!("settlement {code}")).or_default() += 1;
             if self.may_decline(server, code, call) {
@@ -104,12 +105,33 @@ impl Checker<'_> {
         };
         let tracked = self.survey.tracked(serial)?.clone();
         let is_forgotten = (code, position) == ("pruned", None)
-            && (self.may_prune(&tracked, call) || self.may_forget(&tracked, call));
+            && (self.may_prune(&tracked, call)
+                || self.may_forget(&tracked, call)
+                || self.may_have_skipped(server, &tracked, call));
         if !is_forgotten {
             let height = tracked.settled.map_or(u64::MAX, |slot| slot.height);
             self.check_denial(server, Query::Lookup { serial, position }, code, height, call);
         }
         Ok(())
+    }
+
+    /// Whether a batch from before a wiped watcher's log could hold this id. That log begins no later
+    /// than the batch that had settled when the watcher was ready again.
+    fn may_have_skipped(&mut self, server: Server, tracked: &Tracked, call: Call) -> bool {
+        if server != Server::Ledger || self.is_stand_in(server) {
+            return false;
+        }
+        let mut outages = self.faults.outages(Host::Ledger).iter();
+        let wiped = outages
+            .rfind(|it| it.start <= call.answered_ms && self.faults.has("wipe", Host::Ledger, it));
+        let ready = wiped.map(|it| Call { answered_ms: it.end.min(call.answered_ms), ..call });
+        let first = ready.and_then(|it| self.log.batch(self.settled_height_by(it)));
+        let may = first.is_some_and(|it| {
+            let lifetime_ms = self.committee.parameters.max_lifetime_ms;
+            tracked.recipe.expiry_ms <= it.header.log_time_ms + lifetime_ms
+        });
+        self.report.count("ids_from_before_a_wipe", may.into());
+        may
     }
 
     /// The server gave no proof of something at `height`.
@@ -119,7 +141,7 @@ impl Checker<'_> {
             "pruned" => {
                 let lacks_archive =
                     self.faults.seen.archived.is_empty() && !self.is_stand_in(server);
-                (lacks_archive || self.was_archive_down(call))
+                (lacks_archive || self.was_archive_down(call) || self.was_chunk_lost(height, call))
                     && height <= self.settled_height_by(call)
             }
             _ => false,

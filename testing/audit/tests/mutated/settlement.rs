@@ -72,6 +72,9 @@ pub const ON_ETHEREUM: &[Mutation] = &[
     ("the ledger's follower denies what has settled", &[SettledServed], |run| {
         deny(run, "not_found", |it| matches!(it, Question::LedgerLookup { .. }));
     }),
+    ("the ledger's follower has forgotten live ids", &[SettledServed], |run| {
+        deny(run, "pruned", |it| matches!(it, Question::LedgerLookup { .. }));
+    }),
 ];
 
 fn is_settle(question: Question) -> bool {
