@@ -3,6 +3,7 @@
 # The rest of the player has no annotations.
 # mypy: allow-untyped-calls
 
+import shutil
 import threading
 import time
 from collections.abc import Iterator
@@ -23,6 +24,7 @@ class Archive:
         self.path: Path = disk.data / "archive"
         # It has every chunk up to here.
         self.height = 0
+        self.is_down = False
         self.lock = threading.Lock()
 
     def start(self) -> None:
@@ -34,9 +36,12 @@ class Archive:
     def _object(self, folder: str, chunk: int) -> Path:
         return self.path / folder / f"{chunk // 10_000:08}" / f"{chunk % 10_000:04}"
 
+    def has(self, chunk: int) -> bool:
+        return all(self._object(it, chunk).exists() for it in FOLDERS)
+
     def _look(self) -> None:
         began_ms = now_ms()
-        while all(self._object(it, self.height // CHUNK_BATCHES).exists() for it in FOLDERS):
+        while self.has(self.height // CHUNK_BATCHES):
             self.height += CHUNK_BATCHES
         self.cluster.log_seen("archived", began_ms, height=self.height)
 
@@ -49,18 +54,43 @@ class Archive:
     @contextmanager
     def outage(self) -> Iterator[None]:
         """A file stands where its parent was, so every read and write fails."""
-        since_ms = now_ms()
+        since_ms, self.is_down = now_ms(), True
         self.disk.data.rename(self.disk.displaced)
         self.disk.data.touch(exist_ok=False)
         yield
         self.disk.data.unlink()
         self.disk.displaced.rename(self.disk.data)
+        self.is_down = False
         self.cluster.log_seen("archive_outage", since_ms=since_ms)
 
     def lose(self, folder: str, chunk: int) -> None:
         with self.lock:
             self._object(folder, chunk).unlink()
             self.height = min(self.height, chunk * CHUNK_BATCHES)
+
+    @contextmanager
+    def loss_of_verified(self, chunks: list[int]) -> Iterator[None]:
+        """Deletes the first one's batches and the second one's headers.
+
+        The height stays, as a node that has verified a chunk may prune it.
+        """
+        since_ms = now_ms()
+        for folder, chunk in zip(FOLDERS, chunks, strict=True):
+            self._object(folder, chunk).unlink()
+        yield
+        for chunk in chunks:
+            self.cluster.log_seen("archive_loss", since_ms=since_ms, chunk=chunk)
+
+    def back_up(self) -> Path:
+        """Makes a second archive, of its chunks so far."""
+        copy = self.disk.snapshot
+        shutil.rmtree(copy, ignore_errors=True)
+        for chunk in range(self.height // CHUNK_BATCHES):
+            for original in (self._object(it, chunk) for it in FOLDERS):
+                link = copy / original.relative_to(self.path)
+                link.parent.mkdir(parents=True, exist_ok=True)
+                link.hardlink_to(original)
+        return copy
 
     def cut_power(self) -> None:
         """No node may be running."""

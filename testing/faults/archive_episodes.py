@@ -5,13 +5,18 @@
 
 import re
 import time
+from collections.abc import Callable
 
 from archive import CHUNK_BATCHES
 from disk import Disk
 from epochs import EpochEpisodes
+from node import Node
 from system import http
 
 RESTORE_SECONDS = 60
+PRUNING_SECONDS = 120
+# The scrub's pace (X12). A smaller object counts as a MiB.
+SCRUB_MIB_A_SECOND = 8
 
 
 class ArchiveEpisodes(EpochEpisodes):
@@ -38,9 +43,65 @@ class ArchiveEpisodes(EpochEpisodes):
         c.resume_ledger()
         self._await_archive(height, "the follower did not write them again")
 
+    def archive_loses_newest_chunks(self) -> None:
+        """Just after an outage, when those are due, and nodes are verifying them."""
+        archive = self.c.archive
+        self.archive_down()
+        newest = range(archive.height // CHUNK_BATCHES)[-3:]
+        time.sleep(self.args.gap_seconds)
+        self._lose_verified(newest, self._scrub_seconds())
+
+    def archive_loses_chunks_of_one_member(self) -> None:
+        """All others have verified and pruned them, while that member was down."""
+        c, [keeper] = self.c, self._some(1)
+        end = c.status(keeper)["certified"]["height"] // CHUNK_BATCHES
+        c.kill([keeper])
+        if self._await_pruned([it for it in c.nodes if it is not keeper], end * CHUNK_BATCHES):
+            self._lose_verified(range(end)[-4:-1], RESTORE_SECONDS)
+        c.end_outages()
+
+    def archive_loses_pruned_chunks(self) -> None:
+        """Every node has pruned them. The scrub must repair them from a second archive."""
+        c, follower = self.c, self.c.follower
+        if not self._await_pruned(c.nodes, 2 * CHUNK_BATCHES):
+            return
+        pruned = range((min(map(c.oldest_height, c.nodes)) - 1) // CHUNK_BATCHES)
+        c.kill([follower])
+        follower.command.append(f"--read-archive={c.archive.back_up()}")
+        c.restart([follower])
+        self._expect_ready([follower], RESTORE_SECONDS, "with a second archive")
+        self._lose_verified(pruned, self._scrub_seconds())
+        c.kill([follower])
+        follower.command.pop()
+        c.restart([follower])
+
+    def _lose_verified(self, among: range, repair_seconds: float) -> None:
+        """Two of these chunks are lost. Any node that is down then returns."""
+        archive, chunks = self.c.archive, self.random.sample(among, 2)
+        began = time.time()
+        with archive.loss_of_verified(chunks):
+            self.c.restart(self.c.having("dead"))
+            self._await(lambda: all(map(archive.has, chunks)), repair_seconds, "they stayed lost")
+        self.detail += f"chunks {chunks}, for {time.time() - began:.0f} s"
+
+    def _scrub_seconds(self) -> float:
+        """Two passes, as each begins at a random place."""
+        objects = self.c.archive.disk.files()
+        mib = sum(max(it.stat().st_size / 2**20, 1) for it in objects if it.name.isdigit())
+        return float(RESTORE_SECONDS + 2 * mib / SCRUB_MIB_A_SECOND)
+
+    def _await_pruned(self, nodes: list[Node], height: int) -> bool:
+        def have_pruned() -> bool:
+            return all(self.c.oldest_height(it) > height for it in nodes)
+
+        return self._await(have_pruned, PRUNING_SECONDS, f"not all pruned height {height}")
+
     def _await_archive(self, height: int, otherwise: str) -> bool:
-        end = time.time() + RESTORE_SECONDS
-        while self.c.archive.height < height:
+        return self._await(lambda: self.c.archive.height >= height, RESTORE_SECONDS, otherwise)
+
+    def _await(self, holds: Callable[[], bool], seconds: float, otherwise: str) -> bool:
+        end = time.time() + seconds
+        while not holds():
             if time.time() > end:
                 self.failures.append(otherwise)
                 return False

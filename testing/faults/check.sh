@@ -104,6 +104,8 @@ declare -A runs=(
   # Members and the ledger prune by the follower's archive. `ethereum` needs contracts/install.sh.
   [archive]="$archived --seconds 270 --round-seconds 1 --falsify an_archive --episodes
              archive_down,ledger_restore_from_nothing,archive_loses_chunks,archive_power_all,away,ledger_restore_from_a_backup,archive_feeds_a_wiped_member,chaos,power_ledger,ledger_restore_from_nothing,rollback,archive_power_all"
+  [archive-losses]="$archived --seconds 270 --round-seconds 1 --falsify an_archive --episodes
+                    archive_loses_pruned_chunks,archive_loses_newest_chunks,archive_loses_chunks_of_one_member"
   [ethereum]="$archived --seconds 270 --round-seconds 3 --anvil ${ANVIL:-$anvil} --falsify ethereum --episodes
               chain_reorg,ledger_kill,chain_stall,cut_from_ledger,silence,archive_power_all,chain_freeze,wipe,away,rollback,power_ledger,chain_reorg,hunt_leaders,follower_wipe,archive_down"
   [providers]="$archived --seconds 270 --round-seconds 3 --anvil ${ANVIL:-$anvil} --episodes
@@ -118,6 +120,8 @@ declare -A runs=(
   # Pruning, an archive, changes of committee and payments at once, with lost disks and flipped bits at every node.
   [together]="$together --round-seconds 1 --sdk-python $python"
   [together-on-ethereum]="$together --round-seconds 3 --anvil ${ANVIL:-$anvil} --watcher-archives"
+  [together-named-follower]="$together --round-seconds 3 --anvil ${ANVIL:-$anvil} --name-follower --episodes
+                             lose_the_archivers_disk,replace_all_without_follower,together,rot,together,together"
 
   # Byzantine members. `attacks` plays each of larkspur-byzantine's, as far as its time goes.
   [attacks]="--members 4 --seconds 600 $byzantine --fault-seconds 6 --attacks all --episodes attack"

@@ -67,6 +67,8 @@ class Cluster:
     def seat(self, members):
         """Notes who the members are from now on, in the committee's order."""
         self.members, self.spares = members, [it for it in self.hosts if it not in members]
+        for member in members:
+            member.had_seat = True
         self.n = len(members)
         self.f = (self.n - 1) // 3
         self.quorum = (self.n + self.f) // 2 + 1
@@ -197,6 +199,7 @@ class Cluster:
         """Gives a host that is not running new keys, empty disks, and the first member's settings."""
         directory, first = Path(tempfile.mkdtemp(prefix=node.name, dir=self.work)), Path(self.work, "net/member-0")
         node.config, node.entry = directory / "member.toml", directory / "entry.json"
+        node.had_seat = False
         peer_port, api_port = (BASE_PORT + it + node.index for it in (100, 200))
         node.command = [self.args.larkspur, "member", "--config", node.config]
         setup = [self.args.larkspur, "--json", "setup"]
@@ -242,6 +245,15 @@ class Cluster:
         """A member's or the follower's status, or nothing."""
         code, text = http(f"{node.url}/v1/status", timeout=0.3)
         return json.loads(text) if code == 200 else {}
+
+    def oldest_height(self, node):
+        """The first that it keeps, or 0 if it has none or does not answer."""
+        if node is self.ledger and not self.args.anvil:
+            url, pattern = f"{node.admin}/metrics", r"\nlarkspur_ledger_oldest_height (\d+)"
+        else:
+            url, pattern = f"{node.url}/v1/status", r'"oldest_height":"?(\d+)'
+        found = re.search(pattern, http(url, timeout=5)[1])
+        return int(found[1]) if found else 0
 
     def leader(self):
         """By the word of a member that is ready."""

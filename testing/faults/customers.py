@@ -18,7 +18,7 @@ from random import Random
 from typing import Any, NamedTuple
 
 from cluster import Cluster
-from system import DIES_WITH_US
+from system import DIES_WITH_US, http
 from upgrade import DONE, CommandLine
 
 PAYERS = ["payer-0", "payer-1"]
@@ -93,6 +93,8 @@ class Customers:
         (self.wallet / "larkspur-wallet").touch()
         self.larkspur = CommandLine(cluster, cluster.args.larkspur, self.directory)
         self.verdicts: list[Verdict] = []
+        # Of each settled position.
+        self.heights: dict[str, int] = {}
         self.processes = {it: self._start(it) for it in [*PAYERS, "trader", "reader"]}
         self.is_over = threading.Event()
         self.crashes = threading.Thread(target=self._crash_payers, daemon=True)
@@ -148,16 +150,35 @@ class Customers:
                     return
                 payload = base64.b64decode(entry.get("payload_base64", ""))
                 if payload.startswith((b"order ", b"trade ")):
+                    self.heights[entry["position"]] = int(entry["height"])
                     yield Line("settled", payload.decode(), entry["position"])
         raise AssertionError("the settled log did not reach the last transaction")
+
+    def _make_receipt(self, transaction: Path, file: Path, settled: list[Line]) -> list[Verdict]:
+        """The ledger may say `pruned` of the id only if it has pruned that batch.
+
+        It must then prove the position from its archive.
+        """
+        c, command = self.cluster, ["receipt", "--overwrite", f"--out={file}", str(transaction)]
+        status, answer = self.larkspur(*command, "--wait")
+        if status == DONE:
+            return []
+        assert answer.get("error", "").startswith("pruned"), f"{command}: {status} {answer}"
+        signed = transaction.read_bytes()
+        position = next(it.position for it in settled if it.payload.encode() in signed)
+        is_pruned = self.heights[position] < c.oldest_height(c.ledger)
+        proof = file.with_name("settlement.json")
+        proof.write_text(http(f"{c.ledger.url}/v1/positions/{position}", timeout=10)[1])
+        closing = [f"--closing-proofs={c.out}/epochs.lkcp"] if c.args.spares else []
+        self.larkspur.must(*command, f"--proof={proof}", *closing)
+        return [("receipts_pruned", [f"{position} is not pruned: {answer}"] * (not is_pruned))]
 
     def _check_receipts(self, settled: list[Line]) -> Iterator[Verdict]:
         """A receipt names the settled position, and verifies only until a field is changed."""
         entries = {(it.payload, it.position) for it in settled}
         file = self.directory / "receipt.json"
         for proof in self.random.sample(sorted(self.wallet.glob("*.proof")), RECEIPTS):
-            transaction = str(proof.with_suffix(".lktx"))
-            self.larkspur.must("receipt", "--wait", "--overwrite", f"--out={file}", transaction)
+            yield from self._make_receipt(proof.with_suffix(".lktx"), file, settled)
             receipt = json.loads(file.read_text())
             is_true = (receipt["payload_text"], receipt["position"]) in entries
             yield "auditors_receipts", [f"{receipt} is false"] * (not is_true)

@@ -163,7 +163,9 @@ class EpochEpisodes(UpgradeEpisodes):
     def _expect_roles(self, when: str) -> None:
         end = time.time() + PATIENCE_SECONDS
         for node in self.c.hosts:
-            roles = ["standby"] + ["leaving"] * self.leaver_may_wait
+            # One that has left looks for its log in the archive again, at each start and change.
+            looks_again = node.had_seat and self.c.archive and self.c.archive.is_down
+            roles = ["standby"] + ["leaving"] * bool(self.leaver_may_wait or looks_again)
             roles = ["ok"] if node in self.c.members else roles
             while (said := http(f"{node.admin}/readyz")[1].partition("\n")[0]) not in roles:
                 if time.time() > end:

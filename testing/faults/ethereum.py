@@ -20,7 +20,7 @@ from pathlib import Path
 from typing import IO, Any
 
 from archive_episodes import ArchiveEpisodes
-from cluster import Cluster
+from cluster import SETTLEMENT_PORT, Cluster
 from node import ADMIN_PORT, BASE_PORT
 from system import http, now_ms, sh
 
@@ -107,6 +107,9 @@ class EthereumCluster(Cluster):
         shutil.rmtree(net / "ledger")
         chain = [f"--chain-id={CHAIN_ID}", f"--round-seconds={self.args.round_seconds:g}"]
         url = f"--ledger-url=http://{self.ledger.ip}:{BASE_PORT}"
+        if self.args.name_follower:
+            url = f"--ledger-url=http://{self.follower.ip}:{SETTLEMENT_PORT}"
+            self.log_seen("follower_is_named")
         larkspur("setup", "committee", *entries, *chain, url, f"--out={file}", *self.args.init)
         self.contract = json.loads(file.read_text())["ledger"]["contract"]
 
@@ -131,9 +134,9 @@ class EthereumCluster(Cluster):
         node = f"--ethereum-url={self.provider_url}"
         self.follower.command.append(node)
         self.ledger.url = f"http://{self.ledger.ip}:{BASE_PORT + 2}"
-        archiving = []
+        retention = f"--retention-seconds={self.args.retention_seconds}"
+        archiving = [retention] if self.args.name_follower else []
         if self.archive and self.archiver is self.ledger:
-            retention = f"--retention-seconds={self.args.retention_seconds}"
             archiving = [f"--archive={self.archive.path}", retention]
         return [
             *(larkspur, "watch", f"--committee={self.committee}"),

@@ -47,6 +47,7 @@ class Node:
         # Rises with each fault and start, so that an answer from before one is not taken for readiness.
         self.generation = 0
         self.lacks_safety_state = False
+        self.had_seat = False
         # A disk whose old contents are kept until the node answers, and put back if it refuses to start.
         self.replaced_disk = None
         self.refused_disks = 0

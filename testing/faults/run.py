@@ -69,6 +69,7 @@ def parse_arguments():
     flag("--archive", action="store_true", help="has the follower write an archive")
     flag("--prune-by-archive", action="store_true", help="and all others prune by it, for the episodes `archive_...`")
     flag("--watcher-archives", action="store_true", help="with --anvil: the watcher writes it, and the follower reads")
+    flag("--name-follower", action="store_true", help="with --anvil: the committee file names it, and not the watcher")
     flag("--term-ms", type=int, default=10_000)
     flag("--retention-seconds", type=int, default=2)
     flag("--round-seconds", type=float, default=3)
@@ -167,8 +168,8 @@ def archive_faults(cluster, args):
     """What `archive verify` finds wrong, up to the newest chunk that the archive must have by now."""
     if not cluster.archive:
         return None
-    height = cluster.status(cluster.follower).get("certified", {}).get("height", 0)
-    flags = [f"--committee={cluster.committee}", f"--to={height - 2 * CHUNK_BATCHES}"]
+    height = (cluster.status(cluster.follower).get("certified") or {}).get("height", 0)
+    flags = [f"--committee={cluster.committee}", f"--to={max(height - 2 * CHUNK_BATCHES, 1)}"]
     flags += [f"--ethereum-url={cluster.rpc_url}"] if args.anvil else []
     command = [args.larkspur, "archive", "verify", cluster.archive.path, *flags]
     done = subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)

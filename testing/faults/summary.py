@@ -37,7 +37,8 @@ class Run:
             self.violated[name] += violated
 
     def read_all(self, pattern):
-        return [json.loads(path.read_text()) for path in sorted(self.directory.glob(pattern))]
+        """A check that could not finish leaves an empty report, and fails `checks_finish`."""
+        return [json.loads(text) for path in sorted(self.directory.glob(pattern)) if (text := path.read_text())]
 
     def print(self, text):
         """With times in seconds from the start of the run."""

@@ -14,6 +14,8 @@ from system import http
 Outage = Callable[[], AbstractContextManager[None]]
 # How long an operator waits for a leaver to be released, before it repairs the archive.
 LEAVING_SECONDS = 25
+# Longer than a node may be stuck in silence.
+CATCH_UP_SECONDS = 90
 EVENTS = [
     "epoch_replace_by_a_newcomer",
     "epoch_rotate_all",
@@ -51,6 +53,8 @@ class CombinedEpisodes(EthereumEpisodes):
                 self.detail += f"; {event} "
                 getattr(self, event)()
                 self._expect_ready(self.c.members, 90, f"after {event}")
+        if down == "the archive":
+            self._expect_roles("once the archive is back")
 
     @contextmanager
     def _without_follower(self) -> Iterator[None]:
@@ -80,12 +84,39 @@ class CombinedEpisodes(EthereumEpisodes):
         else:
             self.ledger_restore_from_nothing()
 
+    def lose_the_archivers_disk(self) -> None:
+        """No member has the first batch by then, so it must read its own archive."""
+        c = self.c
+        if not self._await_pruned(c.members, 1):
+            return
+        if c.archiver is c.follower:
+            c.wipe([c.follower])
+        else:
+            self.lose_the_ledgers_host()
+        self._expect_ready([c.archiver], CATCH_UP_SECONDS, "after it lost its disk")
+
     def replace_all_without_archive(self) -> None:
+        self._replace_all(self.c.archive.outage)
+
+    def replace_all_without_follower(self) -> None:
+        """The archive can be read, but stands still."""
+        self._replace_all(self._follower_cut_off)
+
+    @contextmanager
+    def _follower_cut_off(self) -> Iterator[None]:
+        """Unlike a kill, this outlasts the restarts that come with a change."""
+        self.c.cut([self.c.follower])
+        yield
+        self.c.heal()
+
+    def _replace_all(self, without: Outage) -> None:
         """Each leaver's disk goes as soon as it is released, and so do both followers' disks."""
         c = self.c
         with ExitStack() as outage:
-            outage.enter_context(c.archive.outage())
+            outage.enter_context(without())
             time.sleep(self.args.away_seconds)
+            # Otherwise the first joiner would have the whole log, from its time in standby.
+            self._renew_spare()
             for leaver in list(c.members):
                 if leaver is c.members[-1]:
                     self._wipe_followers()
@@ -101,8 +132,19 @@ class CombinedEpisodes(EthereumEpisodes):
                         self._expect_roles("once the archive is back")
                         return
                     time.sleep(0.1)
+                self._expect_kept(f"{leaver.name} was released")
                 self._renew_spare()
                 self.detail += "; "
+
+    def _expect_kept(self, when: str) -> None:
+        """Some member's log, or the stand-in's, must reach back to the archive's end (X13)."""
+        c = self.c
+        keepers = c.members if self.args.anvil else [*c.members, c.ledger]
+        self._expect_ready(keepers, CATCH_UP_SECONDS, f"after {when}")
+        oldest = min(filter(None, map(c.oldest_height, keepers)))
+        if oldest > c.archive.height + 1:
+            heights = f"{c.archive.height + 1} to {oldest - 1}"
+            self.failures.append(f"{when}, and no member or archive has heights {heights}")
 
     def _wipe_followers(self) -> None:
         self.c.wipe([self.c.follower])
