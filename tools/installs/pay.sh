@@ -19,7 +19,8 @@ pay_with() {
   rm -rf wallet
   mkdir wallet && touch wallet/larkspur-wallet
   echo "$*:"
-  timeout 120 "$@" | tee output
+  # As on a machine of its own, or the new mark would be taken for a copy of the last wallet.
+  XDG_STATE_HOME=$(mktemp -d -p "$home") timeout 120 "$@" | tee output
   grep -q 'settled at' output
 }
 pay_with pay

@@ -84,7 +84,10 @@ impl Custody {
                 let_go = ask_members().await;
                 last = last.max(let_go);
             }
-            if self.walk(&mut last).await {
+            let has_met_gap = self.walk(&mut last).await;
+            // Without the members' word, they may have pruned what the gap lacks long ago.
+            let may_be_old = let_go.is_none() && last.is_some();
+            if has_met_gap && !(may_be_old && may_go_by_heads) {
                 return last;
             }
             // The stand-in checks every chunk itself before it prunes.

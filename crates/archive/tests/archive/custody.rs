@@ -44,6 +44,16 @@ async fn the_head_hides_no_lost_chunk_for_which_members_wait() {
     assert_eq!(custody.last_kept(async || Some(Height(40))).await, Some(Height(64)));
 }
 
+#[tokio::test(start_paused = true)]
+async fn an_old_lost_chunk_is_not_waited_for_while_no_member_says_that_it_has_it() {
+    let chain = Chain::of(128);
+    let stage = Stage::with(&chain).await;
+    stage.store.poke(Object::Batches(Chunk(1)), None).await;
+    let archives = Archives::from_iter([stage.archive]);
+    let custody = Custody::of_member(&chain.fixture.committee, archives, 1);
+    assert_eq!(custody.last_kept(async || None).await, Some(Height(128)));
+}
+
 /// In simulated time.
 #[tokio::test(start_paused = true)]
 async fn an_archive_that_hangs_delays_an_empty_log_by_three_seconds() {
