@@ -18,6 +18,11 @@ With either ledger, a walk now asks the members again after every 64 chunks unti
 **Cost.** While its archives are dead or behind, a wiped member or a joiner fetches all that its peers hold before it is ready: the retention, or the whole outage. A peer that hangs adds 2 s.
 A chunk that is lost below the head, and over 64 chunks after the peers' oldest, is not fetched. The ledger keeps that.
 
+## A regression
+
+An independent tester saw a wiped member wait for an old chunk that the archive had lost and all had pruned, while its peers' URLs were silent. Without their word, it now goes by the head after a gap.
+`an_old_lost_chunk_is_not_waited_for_while_no_member_says_that_it_has_it` failed before.
+
 ## A filling disk
 
 A member whose disk is filling still prunes what its archives lack ([1461](1461-bug-a-dead-archive-filled-every-members-disk.md)): with a finite disk, it must do that or stop confirming.

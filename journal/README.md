@@ -830,6 +830,8 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [2191](2191-bug-a-kept-search-remembered-a-void-slot.md) A kept search remembered a void slot.
 - [2192](2192-bug-forcing-again-gave-a-void-slot-or-expired.md) On Ethereum, forcing again gave a void slot or `expired`.
 - [2193](2193-bug-two-more-copies-that-pay-again.md) Two more kinds of copy pay a key again.
+- [2160](2160-three-eased-fault-tests-are-strict-again.md) Three eased fault tests are strict again.
+- [2161](2161-the-combined-runs-reach-two-more-bugs.md) The combined runs reach two more bugs of 0.2.0.
 
 ## The old words
 
