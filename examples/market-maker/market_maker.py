@@ -111,13 +111,14 @@ class MarketMaker:
 
     async def trade(self, rate: int, seconds: int) -> None:
         # Fixing the start before the first quote means that the feed cannot miss one.
-        async with aclosing(self.client.follow_headers()) as headers:
-            newest = await asyncio.wait_for(anext(headers), self.client.options.deadline_s)
+        deadline_s = self.client.options.deadline_s
+        async with aclosing(self.client.follow_headers()) as headers, asyncio.timeout(deadline_s):
+            newest = await anext(headers)
         async with asyncio.TaskGroup() as tasks:
             follower = tasks.create_task(self.follow(newest.header.height))
             await self.quote(rate, rate * seconds)
             # In an outage, the feed may never reach a quote that has only an early certificate.
-            give_up_at = time.monotonic() + self.client.options.deadline_s
+            give_up_at = time.monotonic() + deadline_s
             while self.last and self.followed_to <= self.last.position:
                 if self.stream.is_broken and time.monotonic() > give_up_at:
                     break

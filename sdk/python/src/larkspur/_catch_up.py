@@ -157,7 +157,8 @@ class CatchUp:
                 self.has_asked_ledger.set()
             await asyncio.sleep(_ASK_LEDGER_AGAIN_AFTER_S)
             with suppress(TimeoutError):
-                await asyncio.wait_for(suspicion.wait(), pause_s - _ASK_LEDGER_AGAIN_AFTER_S)
+                async with asyncio.timeout(pause_s - _ASK_LEDGER_AGAIN_AFTER_S):
+                    await suspicion.wait()
             suspicion.clear()
 
     async def _ask(self, call: Callable[..., Awaitable[ClosingsResponse]], after: int) -> int:

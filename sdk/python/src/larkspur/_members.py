@@ -144,7 +144,8 @@ class Members:
     async def ready(self) -> None:
         """Waits for the nearest member's answer, but not for long: there may be none."""
         with suppress(TimeoutError):
-            await asyncio.wait_for(self._answered.wait(), self.options.hedge_after_s)
+            async with asyncio.timeout(self.options.hedge_after_s):
+                await self._answered.wait()
 
     def first(self) -> int:
         """Is `in_order()[0]`, faster."""

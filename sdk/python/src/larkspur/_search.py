@@ -199,7 +199,10 @@ class LogSearch:
         call = open_call(request.SerializeToString())
         try:
             with as_refusal():
-                while isinstance(message := await asyncio.wait_for(call.read(), _TIMEOUT_S), bytes):
+                while True:
+                    async with asyncio.timeout(_TIMEOUT_S):
+                        if not isinstance(message := await call.read(), bytes):
+                            break
                     if data := getattr(response.FromString(message), item):
                         yield data
             raise Refusal("unreachable", "the feed ended")
