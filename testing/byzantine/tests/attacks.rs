@@ -77,33 +77,27 @@ async fn withstand(attack: &str, members: u8, seconds: u64, faults: &str) -> Rep
 }
 
 /// As many at once as there are cores for. A committee under this load keeps about 1.2 busy.
-async fn withstand_each(
-    attacks: impl IntoIterator<Item = String>,
-    seconds: u64,
-) -> Vec<(String, Report)> {
+async fn withstand_each(attacks: impl IntoIterator<Item = String>) {
     let at_once = std::thread::available_parallelism().map_or(1, NonZero::get).div_ceil(3);
-    let one = async |attack: String| {
-        let report = withstand(&attack, 4, seconds, "").await;
-        (attack, report)
-    };
-    stream::iter(attacks).map(one).buffer_unordered(at_once).collect().await
+    let one = async |attack: String| drop(withstand(&attack, 4, SECONDS, "").await);
+    stream::iter(attacks).for_each_concurrent(at_once, one).await
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn clients_are_served_whatever_a_member_says_to_its_peers() {
-    withstand_each(Attack::withstood().map(Attack::to_string), SECONDS).await;
+    withstand_each(Attack::withstood().map(Attack::to_string)).await;
 }
 
 #[tokio::test]
 async fn clients_get_past_a_member_that_refuses_falsely_or_never_answers() {
-    withstand_each(["refuse-clients", "ignore-clients"].map(String::from), SECONDS).await;
+    withstand_each(["refuse-clients", "ignore-clients"].map(String::from)).await;
 }
 
+/// One at a time: a flooder that is short of CPU stays within its budget, and meets no defence.
 #[tokio::test]
 async fn a_flood_from_a_member_stops_nobody_and_fills_no_memory() {
-    let floods = ["chatter", "requests", "bundles", "junk"];
-    let floods = floods.map(|flood| format!("flood-{flood}"));
-    for (flood, report) in withstand_each(floods, FLOOD_SECONDS).await {
+    for flood in ["flood-chatter", "flood-requests", "flood-bundles", "flood-junk"] {
+        let report = withstand(flood, 4, FLOOD_SECONDS, "").await;
         let defences = counted(&report, "peer_throttles") + counted(&report, "peer_violations");
         assert!(defences > 0.0, "{flood} never arrived:\n{report}");
     }
