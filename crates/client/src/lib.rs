@@ -15,6 +15,7 @@ mod members;
 mod network;
 mod paid;
 mod roster;
+mod salts;
 mod search;
 mod settle;
 mod source;

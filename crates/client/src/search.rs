@@ -21,6 +21,7 @@ use crate::{
     certificates::off_thread,
     error::answer,
     ledger::{LEDGER_TIMEOUT, poll},
+    salts::Salts,
 };
 
 /// One search serves all of a sender's transactions that expire in the same such interval.
@@ -32,22 +33,30 @@ const ABANDONED_AFTER: Duration = Duration::from_secs(3_600);
 /// The transactions that a search looks for.
 #[derive(Clone, PartialEq)]
 struct Subject {
-    sender: PublicKey,
+    author: Author,
     expiries_ms: Range<u64>,
-    /// A fate needs only their positions.
-    keeps_transactions: bool,
+}
+
+#[derive(Clone, PartialEq)]
+enum Author {
+    Sender(PublicKey),
+    /// With any of its senders.
+    Wallet(Salts),
 }
 
 impl Subject {
     fn around(transaction: &Transaction) -> Self {
         let from_ms = transaction.id().expiry_ms() / INTERVAL_MS * INTERVAL_MS;
         let expiries_ms = from_ms..from_ms.saturating_add(INTERVAL_MS);
-        Self { sender: transaction.sender(), expiries_ms, keeps_transactions: false }
+        Self { author: Author::Sender(transaction.sender()), expiries_ms }
     }
 
     fn covers(&self, transaction: &Transaction) -> bool {
-        transaction.sender() == self.sender
-            && self.expiries_ms.contains(&transaction.id().expiry_ms())
+        self.expiries_ms.contains(&transaction.id().expiry_ms())
+            && match &self.author {
+                Author::Sender(sender) => transaction.sender() == *sender,
+                Author::Wallet(salts) => salts.may_have_made(transaction),
+            }
     }
 }
 
@@ -78,7 +87,8 @@ impl Search {
     fn add(&mut self, subject: &Subject, at: Position, it: &Transaction) -> Result<(), Error> {
         // An earlier call may have read its forced slot, which an earlier position makes void.
         self.found.entry(*it.id()).and_modify(|first| *first = at.min(*first)).or_insert(at);
-        if subject.keeps_transactions {
+        // A fate needs only positions.
+        if let Author::Wallet(_) = subject.author {
             // A copy, as the original would keep its whole batch in memory.
             self.transactions.push(Transaction::from_bytes(it.to_bytes())?);
         }
@@ -128,15 +138,15 @@ impl Client {
         Ok(proved.map_or(Fate::Unknown, |it| Fate::Settled(it.into())))
     }
 
-    /// All that `sender` had in the log at `until_ms`, and that expires from `from_ms` on. It waits
-    /// until the log has settled that far, and has no deadline.
+    /// All that may be `wallet`'s in the log at `until_ms`, and that expires from `from_ms` on. It
+    /// waits until the log has settled that far, and has no deadline.
     pub(crate) async fn sent_by(
         &self,
-        sender: PublicKey,
+        wallet: Salts,
         from_ms: u64,
         until_ms: u64,
     ) -> Result<Vec<Transaction>, Error> {
-        let subject = Subject { sender, expiries_ms: from_ms..u64::MAX, keeps_transactions: true };
+        let subject = Subject { author: Author::Wallet(wallet), expiries_ms: from_ms..u64::MAX };
         poll(|| async {
             let Some(round) = self.ledger_status().await?.final_round else { return Ok(None) };
             let search = self.search(subject.clone(), until_ms, &round.header).await?;

@@ -9,7 +9,9 @@ import sys
 import time
 from contextlib import aclosing
 from dataclasses import replace
+from hashlib import sha256
 from pathlib import Path
+from unittest.mock import AsyncMock
 
 import pytest
 from conftest import COMMITTEES, needs_stand_in, vector
@@ -17,6 +19,7 @@ from conftest import COMMITTEES, needs_stand_in, vector
 from larkspur import (
     Cancelled,
     Client,
+    Confirmed,
     DamagedWallet,
     Dead,
     Invalid,
@@ -31,6 +34,7 @@ from larkspur import (
     Verifier,
     Wallet,
 )
+from larkspur._directory import Directory
 from larkspur._identity import Identity
 
 KEY = SenderKey(bytes([7] * 32))
@@ -344,7 +348,7 @@ async def begin_search(client, key, dir):
     while not any(dir.glob("copy.*")):
         assert isinstance(await copy.cancel("unused"), Unknown), "it did not search"
     (gap,) = dir.glob("copy.*")
-    from_ms, until_ms = map(int, gap.read_text().split())
+    from_ms, until_ms = map(int, gap.read_text().split()[:2])
     assert until_ms >= began_ms + client.committees.pinned.parameters.max_lifetime_ms
     return gap, from_ms
 
@@ -352,7 +356,11 @@ async def begin_search(client, key, dir):
 async def shorten_search(client, dir, key=KEY):
     """Nothing is in flight, so the test need not wait for five minutes."""
     gap, from_ms = await begin_search(client, key, dir)
-    gap.write_text(f"{from_ms} {time.time_ns() // 1_000_000 + 1_000}\n")
+    write_line(gap, f"{from_ms} {time.time_ns() // 1_000_000 + 1_000}\n")
+
+
+def write_line(file, line):
+    file.write_text(line + sha256(line.encode()).hexdigest())
 
 
 @pytest.mark.parametrize(
@@ -379,12 +387,103 @@ async def test_an_old_copy_finds_in_the_log_what_it_lacks(it, tmp_path, was_used
     assert len(list(tmp_path.glob("w/found.*"))) <= 16, "each find costs two syncs"
 
 
-async def test_one_senders_payments_hide_nothing_from_another(it):
-    made_ms, dir = time.time() * 1000, Path(it.dir)
-    assert isinstance(await outcome(it.wallet.pay, "k", b"1"), Paid)
-    (dir / "tally").write_bytes(b"")
-    _, from_ms = await begin_search(it.client, SenderKey.generate(), dir)
-    assert from_ms <= made_ms - it.client.committees.pinned.parameters.max_lifetime_ms
+@pytest.mark.parametrize("is_snapshot", [False, True])
+async def test_one_senders_payments_hide_nothing_from_another(it, is_snapshot):
+    dir, other = Path(shutil.copytree(it.dir, f"{it.dir}-copy")), SenderKey.generate()
+    paid = [(await outcome(it.wallet.pay, key, b"1")).transaction for key in "kcd"]
+    if is_snapshot:
+        (it.dir / "tally").write_bytes((dir / "tally").read_bytes())
+        for file in (dir := it.dir).glob("6?.*"):
+            file.unlink()
+    await shorten_search(it.client, dir, other)
+    others = Wallet(it.client, other, dir)
+    assert isinstance(cancelled := await outcome(others.cancel, "c"), Paid), "it was paid"
+    with pytest.raises(KeyReused):
+        await others.pay("k", b"1")
+    for key in ("new 1", "new 2", "new 3"):
+        assert isinstance(await outcome(others.pay, key, b"1"), Paid)
+    again = [
+        (await outcome(Wallet(it.client, KEY, dir).pay, key, b"1")).transaction for key in "kd"
+    ]
+    assert [again[0], cancelled.transaction, again[1]] == paid
+
+
+async def test_a_stranger_who_copies_a_salt_takes_no_key(it):
+    dir = Path(shutil.copytree(it.dir, f"{it.dir}-copy"))
+    with pytest.raises(Crash) as crashed:
+        await it.faulty(crash).pay("k", b"1")
+    (unsent,) = crashed.value.args
+    fields = {"salt": unsent.salt, "expiry_ms": unsent.expiry_ms}
+    sent = await it.client.submit(SenderKey.generate().sign(it.client.committee, b"1", **fields))
+    assert isinstance(sent, Confirmed)
+    await shorten_search(it.client, dir)
+    assert await outcome(Wallet(it.client, KEY, dir).cancel, "k") == Cancelled()
+
+
+async def test_an_attempt_that_a_copy_has_finished_does_not_shorten_its_search(it):
+    made_ms = time.time() * 1000
+    with pytest.raises(Crash):
+        await it.faulty(crash).pay("k", b"1")
+    dir = Path(shutil.copytree(it.dir, f"{it.dir}-copy"))
+    assert isinstance(await outcome(Wallet(it.client, KEY, dir).pay, "k", b"1"), Paid)
+    _, from_ms = await begin_search(it.client, KEY, dir)
+    assert from_ms <= made_ms - it.client.committee.parameters.max_lifetime_ms
+
+
+async def test_damage_to_the_time_of_a_search_is_an_error(it):
+    dir = Path(shutil.copytree(it.dir, f"{it.dir}-copy"))
+    gap, _ = await begin_search(it.client, KEY, dir)
+    whole = gap.read_bytes()
+    for damaged in (whole[:20], whole.replace(b" 1", b" 0")):
+        gap.write_bytes(damaged)
+        with pytest.raises(DamagedWallet):
+            await Wallet(it.client, KEY, dir).cancel("k")
+
+
+async def test_a_fast_clock_lengthens_a_search_by_a_lifetime_at_most(it, monkeypatch):
+    monkeypatch.setattr("larkspur._wallet._now_ms", lambda: 10**14)
+    gap, _ = await begin_search(it.client, KEY, Path(shutil.copytree(it.dir, f"{it.dir}-copy")))
+    limit_ms = it.client.committee.parameters.max_lifetime_ms
+    assert int(gap.read_text().split()[1]) < time.time() * 1000 + 3 * limit_ms
+
+
+def test_callers_that_both_miss_the_tally_agree_on_one_origin(tmp_path, monkeypatch):
+    Wallet.create(tmp_path)
+    (tmp_path / "tally").unlink()
+    identity, create, origins = Identity.read(Directory(tmp_path)), Directory.create, []
+
+    def overtaken(*arguments):
+        monkeypatch.setattr(Directory, "create", create)
+        origins.append(identity.origin())
+        return create(*arguments)
+
+    monkeypatch.setattr(Directory, "create", overtaken)
+    assert [origin := identity.origin()] == origins
+    assert [it.name for it in tmp_path.glob("removed.*")] == [f"removed.{origin}"]
+
+
+async def test_a_damaged_or_missing_identity_is_an_error(it):
+    whole = (it.dir / "identity").read_bytes()
+    for at in (0, whole.index(b" ") + 1):
+        digit = b"2" if whole[at : at + 1] == b"1" else b"1"
+        (it.dir / "identity").write_bytes(whole[:at] + digit + whole[at + 1 :])
+        with pytest.raises(DamagedWallet):
+            await it.wallet.cancel("k")
+    (it.dir / "identity").unlink()
+    with pytest.raises(DamagedWallet):
+        await it.wallet.cancel("k")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.RaisesExc(AssertionError, match="it was paid"))
+async def test_known_issue_a_standby_that_has_searched_misses_later_payments(it):
+    dir = Path(shutil.copytree(it.dir, f"{it.dir}-copy"))
+    standby = Wallet(it.client, KEY, dir)
+    await shorten_search(it.client, dir)
+    assert await outcome(standby.cancel, "drill") == Cancelled()
+    with pytest.MonkeyPatch.context() as first_machine:
+        first_machine.setenv("XDG_STATE_HOME", f"{it.dir}-state")
+        assert isinstance(await outcome(it.wallet.pay, "k", b"1"), Paid)
+    assert await standby.cancel("k") != Cancelled(), "it was paid"
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.RaisesExc(AssertionError, match="it was paid"))
@@ -429,15 +528,36 @@ async def test_a_payment_by_the_last_release_does_not_shorten_the_search(it):
     assert from_ms <= made_ms - it.client.committee.parameters.max_lifetime_ms
 
 
+def date_identity(dir, made_ms):
+    """Returns the wallet's id."""
+    id, _, origin, *_ = (dir / "identity").read_text().split()
+    write_line(dir / "identity", f"{id} {made_ms} {origin}\n")
+    return id
+
+
 async def test_a_wallet_that_was_made_by_a_fast_clock_searches_from_its_last_payment(it):
-    identity = it.dir / "identity"
-    identity.write_text(identity.read_text().replace(" ", " 9", 1))
-    salt = (await outcome(it.wallet.pay, "k", b"1")).transaction.salt
-    # As if it had been paid long ago.
-    old = KEY.sign(it.client.committee, b"1", expiry_ms=1, salt=salt)
+    id, unused = date_identity(it.dir, 10**14), Path(shutil.copytree(it.dir, f"{it.dir}-unused"))
+    assert (await begin_search(it.client, KEY, unused))[1] == 0
+    assert isinstance(await outcome(it.wallet.pay, "k", b"1"), Paid)
+    # As if it had been paid long ago. The salt is that of rule 8.
+    texts = (f"{id}k", f"{KEY.public.hex()} {10**9} {id}")
+    of_key, mask = (int.from_bytes(sha256(text.encode()).digest()[:8]) for text in texts)
+    old = KEY.sign(it.client.committee, b"1", expiry_ms=10**9, salt=of_key & ~0xFFF ^ mask)
     (it.dir / "6b.0.lktx").write_bytes(old.encoded)
     _, from_ms = await begin_search(it.client, KEY, Path(shutil.copytree(it.dir, f"{it.dir}-copy")))
-    assert from_ms == 0
+    assert from_ms == 10**9 - it.client.committee.parameters.max_lifetime_ms
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.RaisesExc(AssertionError, match="begins too late"))
+async def test_known_issue_an_unused_wallet_of_a_fast_clock_searches_too_little(it, monkeypatch):
+    hour_ms, now_ms = 3_600_000, time.time_ns() // 1_000_000
+    date_identity(it.dir, now_ms + hour_ms)
+    dir = Path(shutil.copytree(it.dir, f"{it.dir}-copy"))
+    paid = await outcome(it.wallet.pay, "k", b"1")
+    # It is restored two hours later.
+    monkeypatch.setattr(it.client, "_present_ms", AsyncMock(return_value=now_ms + 2 * hour_ms))
+    _, from_ms = await begin_search(it.client, KEY, dir)
+    assert from_ms <= paid.transaction.expiry_ms, "the search begins too late"
 
 
 async def test_a_large_copy_stops_reading_its_attempts_at_the_deadline(it, monkeypatch):
@@ -451,14 +571,6 @@ async def test_a_large_copy_stops_reading_its_attempts_at_the_deadline(it, monke
     wallet = Wallet(it.client, KEY, dir)
     await wallet._gap("copy", Identity.read(wallet._files), deadline=0)
     assert len(read) < 200
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.RaisesExc(AssertionError, match="it was paid"))
-async def test_known_issue_in_a_copy_another_sender_cancels_a_paid_key(it):
-    dir, other = Path(shutil.copytree(it.dir, f"{it.dir}-copy")), SenderKey.generate()
-    assert isinstance(await outcome(it.wallet.pay, "k", b"1"), Paid)
-    await shorten_search(it.client, dir, other)
-    assert isinstance(await outcome(Wallet(it.client, other, dir).cancel, "k"), Paid), "it was paid"
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.RaisesExc(AssertionError, match="it was paid"))

@@ -38,6 +38,7 @@ import {
 } from "./proof/settlement.js";
 import { checkSigned, type Transaction } from "./proof/transaction.js";
 import { type Code, isFinal, Refusal } from "./refusal.js";
+import type { Salts } from "./salts.js";
 import { Searches, type Source } from "./search.js";
 import { MAX_TIMER_MS, Scope, sleep, within } from "./time.js";
 import { abortable } from "./transport.js";
@@ -443,16 +444,16 @@ export class Ledger {
   }
 
   /**
-   * All that `sender` had in the log at `untilMs`, and that expires from `fromMs` on. It waits until
-   * the log has settled that far.
+   * All that may be `wallet`'s in the log at `untilMs`, and that expires from `fromMs` on. It waits
+   * until the log has settled that far.
    * @internal
    */
-  async sentBy(sender: string, fromMs: bigint, untilMs: bigint, signal: AbortSignal) {
+  async sentBy(wallet: Salts, fromMs: bigint, untilMs: bigint, signal: AbortSignal) {
     for (const options = { signal, timeoutMs: Infinity }; ; await sleep(POLL_MS, signal)) {
       const round = await this.finalRound(options);
       if (!round || round.closedMs < untilMs || round.settledLogTimeMs < untilMs) continue;
       return this.#search(options, (source) =>
-        this.#searches.sentBy(sender, fromMs, untilMs, round, source),
+        this.#searches.sentBy(wallet, fromMs, untilMs, round, source),
       );
     }
   }

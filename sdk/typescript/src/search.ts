@@ -13,6 +13,7 @@ import {
 } from "./proof/settlement.js";
 import { readTransaction, type Transaction } from "./proof/transaction.js";
 import { Refusal, refusalIn } from "./refusal.js";
+import { Salts } from "./salts.js";
 import { Scope } from "./time.js";
 import type { Verifier } from "./verifier.js";
 
@@ -31,13 +32,12 @@ export interface Source {
   roundDigest(round: bigint): Promise<Hex | undefined>;
 }
 
-/** The transactions that a search looks for: those of a sender that expire in a range. */
+/** The transactions that a search looks for: those of an author that expire in a range. */
 interface Subject {
-  readonly sender: Hex;
+  /** A sender, or a wallet with any of its senders. */
+  readonly author: Hex | Salts;
   readonly fromMs: bigint;
   readonly beforeMs: bigint;
-  /** A fate needs only their positions. */
-  readonly keepsTransactions?: boolean;
 }
 
 interface Kept {
@@ -58,13 +58,13 @@ export class Searches {
     source: Source,
   ): Promise<Position | undefined> {
     const fromMs = expiryMs - (expiryMs % INTERVAL_MS);
-    const subject = { sender, fromMs, beforeMs: fromMs + INTERVAL_MS };
+    const subject = { author: sender, fromMs, beforeMs: fromMs + INTERVAL_MS };
     return (await this.#search(subject, expiryMs, round, source)).found.get(id);
   }
 
   /** `round` is verified, and has settled past `untilMs`. */
-  async sentBy(sender: Hex, fromMs: bigint, untilMs: bigint, round: FinalRound, source: Source) {
-    const subject = { sender, fromMs, beforeMs: 1n << 64n, keepsTransactions: true };
+  async sentBy(wallet: Salts, fromMs: bigint, untilMs: bigint, round: FinalRound, source: Source) {
+    const subject = { author: wallet, fromMs, beforeMs: 1n << 64n };
     return [...(await this.#search(subject, untilMs, round, source)).transactions];
   }
 
@@ -82,7 +82,8 @@ export class Searches {
   }
 
   #keptFor(subject: Subject): Kept {
-    const [all, name] = [this.#bySubject, Object.values(subject).join()];
+    const [all, { author, fromMs, beforeMs }] = [this.#bySubject, subject];
+    const name = [typeof author === "string" ? author : author.walletId, fromMs, beforeMs].join();
     const kept = all.get(name) ?? { turn: Promise.resolve(new Search(subject)), wantedUntilMs: 0 };
     if (!all.has(name) && all.size === MAX_SEARCHES) {
       const spare = [...all].find(([, it]) => it.wantedUntilMs <= performance.now());
@@ -123,9 +124,12 @@ export class Search {
     return this;
   }
 
-  #covers({ sender, expiryMs }: Transaction): boolean {
-    const { subject } = this;
-    return sender === subject.sender && subject.fromMs <= expiryMs && expiryMs < subject.beforeMs;
+  #covers(transaction: Transaction): boolean {
+    const { author, fromMs, beforeMs } = this.subject;
+    if (transaction.expiryMs < fromMs || transaction.expiryMs >= beforeMs) return false;
+    return typeof author === "string"
+      ? transaction.sender === author
+      : author.mayHaveMade(transaction);
   }
 
   add(position: Position, { id, bytes }: Transaction): void {
@@ -133,8 +137,9 @@ export class Search {
     // An earlier call may have read its forced slot, which an earlier position makes void.
     if (!known || position.compare(known) < 0) this.found.set(id, position);
     if (known) return;
-    // A copy, as the original would keep its whole batch in memory.
-    if (this.subject.keepsTransactions) {
+    // A fate needs only positions.
+    if (this.subject.author instanceof Salts) {
+      // A copy, as the original would keep its whole batch in memory.
       this.transactions.push(decode(new Uint8Array(bytes), readTransaction));
     }
   }

@@ -1,5 +1,13 @@
 // Where a wallet keeps its files, and how that can fail.
 
+import { equalBytes } from "@noble/curves/utils.js";
+import { concatBytes, utf8ToBytes } from "@noble/hashes/utils.js";
+
+import { sha256, toHex } from "#primitives";
+
+import type { Salts } from "./salts.js";
+
+const CHECKSUM_BYTES = 64;
 /** This file, whatever it holds, tells a wallet from an empty mount point or a cleared database. */
 export const MARK = "larkspur-wallet";
 /** With an origin, it names the record that this origin began with a missing tally. */
@@ -28,12 +36,9 @@ export interface Directory extends WalletStore {
 
 export interface Identity {
   readonly madeMs: number;
-  /** The `origin` of the directory that was first given this identity. */
-  readonly firstOrigin: string;
-  /** By this a copy knows the key's transactions in the log. */
-  salt(key: string): bigint;
-  /** A name that changes whenever the directory is copied, or is seen to have gone back. */
-  origin(): Promise<string>;
+  readonly salts: Salts;
+  /** The name of this copy's `copy` file, unless the directory lacks no payment. */
+  gapName(): Promise<string | undefined>;
   /** Counts a sending, so that every earlier state of the directory is behind this machine's note. */
   count(): Promise<void>;
 }
@@ -49,8 +54,16 @@ export class WalletError extends Error {
   }
 }
 
-export function damaged(name: string): WalletError {
-  return new WalletError("damaged", `the wallet's file ${name} is damaged`);
+export function withChecksum(lines: Uint8Array): Uint8Array {
+  return concatBytes(lines, utf8ToBytes(toHex(sha256(lines))));
+}
+
+export function hasChecksum(saved: Uint8Array): boolean {
+  return equalBytes(saved, withChecksum(saved.subarray(0, -CHECKSUM_BYTES)));
+}
+
+export function damaged(name: string, how = "damaged"): WalletError {
+  return new WalletError("damaged", `the wallet's file ${name} is ${how}`);
 }
 
 export function noWallet(place: string): WalletError {

@@ -1,9 +1,9 @@
 // Paying exactly once. docs/spec/wallet.md has the files and the argument.
 
 import { equalBytes } from "@noble/curves/utils.js";
-import { concatBytes, utf8ToBytes } from "@noble/hashes/utils.js";
+import { utf8ToBytes } from "@noble/hashes/utils.js";
 
-import { fromHex, sha256, toHex } from "#primitives";
+import { fromHex, toHex } from "#primitives";
 import { openDirectory } from "#runtime";
 
 import { type CallOptions, type Client, DEFAULT_TIMEOUT_MS } from "./client.js";
@@ -16,24 +16,26 @@ import { withJson } from "./proof/json.js";
 import { hasPayload, type Paid, paidBy } from "./proof/payment.js";
 import { checkSigned, readTransaction, type Transaction } from "./proof/transaction.js";
 import { isFinal, Refusal } from "./refusal.js";
+import type { Salts } from "./salts.js";
 import { SavedProofs, UNDECIDED } from "./saved-proofs.js";
 import { defaultLifetimeMs, type Sender } from "./sender.js";
 import { MAX_TIMER_MS, Scope, sleep } from "./time.js";
 import {
   damaged,
   type Directory,
+  hasChecksum,
   type Identity,
   MARK,
   noWallet,
   REMOVED,
   WalletError,
   type WalletStore,
+  withChecksum,
 } from "./wallet-store.js";
 
 export { WalletError, type WalletStore };
 
 const MAX_KEY_BYTES = 100;
-const CHECKSUM_BYTES = 64;
 /** This many attempts are read to choose the start of a search, even after the deadline. */
 const MIN_ATTEMPTS_READ = 100;
 const MARK_TEXT = utf8ToBytes("\n");
@@ -94,7 +96,8 @@ export class Wallet {
     const files = typeof store === "string" ? (directory = openDirectory(store, true)) : store;
     if (await files.read(MARK)) throw new WalletError("exists", "there is a wallet already");
     await files.create(MARK, MARK_TEXT);
-    await directory?.giveIdentity(undefined);
+    // The count shows that it has had an identity, in case that file is lost.
+    await (await directory?.giveIdentity(undefined))?.count();
   }
 
   constructor(
@@ -184,7 +187,7 @@ export class Wallet {
           if (!(verdict instanceof ProofError)) return withJson({ status: "paid", ...verdict });
           if (UNDECIDED.includes(verdict.code)) undecided.push(proof);
         }
-        if (order) await (await this.#directory?.readIdentity())?.count();
+        await this.#prepare(attempt, order);
         const found =
           (await this.#verifyOnline(undecided, transaction, call)) ??
           (await this.#decide(transaction, order, call));
@@ -201,6 +204,13 @@ export class Wallet {
       clearTimeout(timer);
       scope.close();
     }
+  }
+
+  /** Records what a later copy must know of a call that may get a proof (rules 9 and 10). */
+  async #prepare(attempt: string, order: Order | undefined): Promise<void> {
+    const identity = await this.#directory?.readIdentity();
+    if (order) await identity?.count();
+    if (await identity?.gapName()) await this.#store.create(`${attempt}.late`, new Uint8Array());
   }
 
   /** The attempt's transaction, `undefined` if it is cancelled, or why it must wait. The first caller decides. */
@@ -223,9 +233,8 @@ export class Wallet {
       await this.#requireWallet();
       const identity = this.#directory && (await this.#catchUp(this.#directory, call));
       if (identity instanceof Refusal) return identity;
-      const salt = identity?.salt(key);
-      if (salt !== undefined) proposed = await this.#found(salt);
-      proposed ??= order ? await this.#sign(order, salt, call) : CANCELLED;
+      if (identity) proposed = await this.#found(identity.salts.digest(key));
+      proposed ??= order ? await this.#sign(key, order, identity?.salts, call) : CANCELLED;
     }
     const saved = this.#decode(name, await store.create(name, proposed));
     if (
@@ -240,20 +249,18 @@ export class Wallet {
 
   /** The wallet's identity, once the directory is known to lack no payment (rule 10). */
   async #catchUp(files: Directory, { signal }: Call): Promise<Identity | Refusal> {
-    const sender = this.#sender.publicKey;
     const identity =
       (await files.readIdentity()) ?? (await files.giveIdentity(this.#client.committee.network));
-    const origin = await identity.origin();
-    const copy = `copy.${origin}.${sender}`;
-    if (origin === identity.firstOrigin || (await files.read(`${copy}.whole`))) return identity;
+    const copy = await identity.gapName();
+    if (!copy) return identity;
     let sent;
     try {
       const gap =
         (await files.read(copy)) ??
         (await files.create(copy, await this.#measureGap(identity, signal)));
-      const [, fromMs, untilMs] = /^(\d+) (\d+)\s*$/.exec(new TextDecoder().decode(gap)) ?? [];
-      if (!fromMs || !untilMs) throw damaged(copy);
-      sent = await this.#ledger.sentBy(sender, BigInt(fromMs), BigInt(untilMs), signal);
+      const [, fromMs, untilMs] = /^(\d+) (\d+)\n/.exec(new TextDecoder().decode(gap)) ?? [];
+      if (!fromMs || !untilMs || !hasChecksum(gap)) throw damaged(copy);
+      sent = await this.#ledger.sentBy(identity.salts, BigInt(fromMs), BigInt(untilMs), signal);
     } catch (error) {
       if (!(error instanceof ProofError || signal.aborted)) unlessRefusal(error);
       const why = signal.aborted ? "has not ended yet" : `has failed (${error})`;
@@ -263,16 +270,17 @@ export class Wallet {
           `Call again. Only if it surely lacks none, create the file \`${copy}.whole\` in it.`,
       );
     }
-    await this.#saveFound(sent);
+    await this.#saveFound(identity.salts, sent);
     await files.create(`${copy}.whole`, new Uint8Array());
     return identity;
   }
 
-  async #saveFound(sent: readonly Transaction[]): Promise<void> {
+  async #saveFound(salts: Salts, sent: readonly Transaction[]): Promise<void> {
     const groups = new Map<string, string>();
-    for (const { salt, bytes } of sent) {
-      const stem = foundStem(salt);
-      groups.set(stem, `${groups.get(stem) ?? ""}${saltText(salt)} ${toHex(bytes)}\n`);
+    for (const it of sent) {
+      const digest = salts.digestIn(it);
+      const stem = foundStem(digest);
+      groups.set(stem, `${groups.get(stem) ?? ""}${digestText(digest)} ${toHex(it.bytes)}\n`);
     }
     for (const [stem, text] of groups) {
       const lines = withChecksum(utf8ToBytes(text));
@@ -281,14 +289,16 @@ export class Wallet {
     }
   }
 
-  /** The first transaction with this salt that any search has found. */
-  async #found(salt: bigint): Promise<Uint8Array | undefined> {
+  /** The first transaction with this key's digest that any search has found. */
+  async #found(digest: bigint): Promise<Uint8Array | undefined> {
     for (let number = 0; ; number++) {
-      const name = `${foundStem(salt)}.${number}`;
+      const name = `${foundStem(digest)}.${number}`;
       const saved = await this.#store.read(name);
       if (!saved) return undefined;
-      if (!equalBytes(saved, withChecksum(saved.subarray(0, -CHECKSUM_BYTES)))) throw damaged(name);
-      const found = new RegExp(`${saltText(salt)} (.*)`).exec(new TextDecoder().decode(saved))?.[1];
+      if (!hasChecksum(saved)) throw damaged(name);
+      const found = new RegExp(`${digestText(digest)} (.*)`).exec(
+        new TextDecoder().decode(saved),
+      )?.[1];
       if (found !== undefined) return fromHex(found);
     }
   }
@@ -296,42 +306,42 @@ export class Wallet {
   /** The time in which the directory may lack payments. */
   async #measureGap(identity: Identity, signal: AbortSignal): Promise<Uint8Array> {
     await this.#proofs.exchangeClosings();
-    // This machine's clock may be slow, and the limit may have been raised since the copy was made.
+    // This machine's clock may be wrong, and the limit may have been raised since the copy was made.
     const presentMs = await this.#ledger.presentMs(this.#client.options.memberUrls, signal);
-    const nowMs = Math.max(presentMs, Date.now());
     const limitMs = this.#ledger.committee.parameters.maxLifetimeMs;
-    const fromMs = Math.max(
-      Math.min(await this.#lastWholeMs(identity, signal), nowMs) - limitMs,
-      0,
-    );
+    const nowMs = Math.min(Math.max(Date.now(), presentMs), presentMs + limitMs);
+    const wholeMs = await this.#lastWholeMs(identity, signal);
+    // A time that is still far ahead is from a wrong clock, and says nothing.
+    const fromMs = wholeMs > nowMs + limitMs ? 0 : Math.max(Math.min(wholeMs, nowMs) - limitMs, 0);
     // A lost attempt may have had any lifetime that the network allows.
-    return utf8ToBytes(`${fromMs} ${nowMs + limitMs}\n`);
+    return withChecksum(utf8ToBytes(`${fromMs} ${nowMs + limitMs}\n`));
   }
 
   /**
-   * The latest expiry of a payment that was begun while the directory lacked none. An earlier one only
+   * The latest expiry of a payment that was proved while the directory lacked none. An earlier one only
    * lengthens the search, so it stops reading when the call ends.
    */
   async #lastWholeMs(identity: Identity, signal: AbortSignal): Promise<number> {
-    const [names, sender] = [new Set(await this.#store.names()), this.#sender.publicKey];
+    const [names, { salts }] = [new Set(await this.#store.names()), identity];
     let [newestMs, read] = [0, 0];
     // Before its owner removed the tally, it may have paid as an unnoticed copy.
     const origins = [...names].flatMap((it) =>
       it.startsWith(REMOVED) ? it.slice(REMOVED.length) : [],
     );
-    if (origins.some((it) => !names.has(`copy.${it}.${sender}.whole`))) return identity.madeMs;
+    if (origins.some((it) => !names.has(`copy.${it}.whole`))) return identity.madeMs;
     // Keys often count up, and only an attempt that is the newest so far is verified.
     for (const name of [...names].reverse()) {
       const [, stem, attempt] = ATTEMPT.exec(name) ?? [];
-      // An attempt without a proof may have been dated by a wrong clock.
+      // A wrong clock may have dated it, unless it was proved before the copy was made.
       if (!stem || !names.has(`${stem}.${attempt}.proof`)) continue;
+      if (names.has(`${stem}.${attempt}.late`)) continue;
       if (read++ >= MIN_ATTEMPTS_READ && signal.aborted) break;
       const saved = await this.#store.read(name);
       try {
         const paid = saved && decode(saved, readTransaction);
-        if (paid?.sender !== sender || paid.expiryMs <= newestMs) continue;
+        if (!paid || paid.expiryMs <= newestMs) continue;
         // One with another salt is from 0.2.0, which notices no copy.
-        if (paid.salt !== identity.salt(keyOf(stem))) continue;
+        if (salts.digestIn(paid) !== salts.digest(keyOf(stem))) continue;
         newestMs = Number(checkSigned(this.#client.committee, paid).expiryMs);
       } catch (error) {
         if (!(error instanceof ProofError)) throw error;
@@ -349,8 +359,9 @@ export class Wallet {
   }
 
   async #sign(
+    key: string,
     { payload, isForced }: Order,
-    salt: bigint | undefined,
+    salts: Salts | undefined,
     { signal }: Call,
   ): Promise<Uint8Array> {
     const lasts = ({ parameters }: Committee) => this.#lifetimeMs <= parameters.maxLifetimeMs;
@@ -362,7 +373,9 @@ export class Wallet {
       await Promise.race([refreshing, sleep(MAX_TIMER_MS, signal)]);
     }
     if (!lasts(this.#client.committee)) throw new RangeError(BAD_LIFETIME);
-    const options = { expiryMs: BigInt(Date.now() + this.#lifetimeMs), ledgerOnly: isForced, salt };
+    const expiryMs = BigInt(Date.now() + this.#lifetimeMs);
+    const salt = salts?.salt(key, this.#sender.publicKey, expiryMs);
+    const options = { expiryMs, ledgerOnly: isForced, salt };
     return this.#sender.sign(this.#client.committee, payload, options).bytes;
   }
 
@@ -502,17 +515,13 @@ export class Wallet {
   }
 }
 
-function withChecksum(lines: Uint8Array): Uint8Array {
-  return concatBytes(lines, utf8ToBytes(toHex(sha256(lines))));
-}
-
-function saltText(salt: bigint): string {
-  return salt.toString(16).padStart(16, "0");
+function digestText(digest: bigint): string {
+  return digest.toString(16).padStart(16, "0");
 }
 
 /** Finds are grouped, so that a search writes few files, and a payment reads few of the finds. */
-function foundStem(salt: bigint): string {
-  return `found.${saltText(salt)[0]}`;
+function foundStem(digest: bigint): string {
+  return `found.${digestText(digest)[0]}`;
 }
 
 function unlessRefusal(error: unknown): void {

@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { execSync, spawn } from "node:child_process";
-import { randomUUID } from "node:crypto";
+import { createHash, randomUUID } from "node:crypto";
 import { once } from "node:events";
 import fs from "node:fs";
 import { join } from "node:path";
@@ -459,9 +459,15 @@ async function gapOf(copy, dir) {
     expect("unknown", await copy.cancel("unused", { timeoutMs: 500 }));
     const name = fs.readdirSync(dir).find((it) => it.startsWith("copy."));
     if (name)
-      return [join(dir, name), ...fs.readFileSync(join(dir, name), "utf8").split(" ").map(Number)];
+      return [
+        join(dir, name),
+        ...fs.readFileSync(join(dir, name), "utf8").split(/\s/, 2).map(Number),
+      ];
   }
 }
+
+const hashOf = (text) => createHash("sha256").update(text).digest();
+const writeLine = (file, line) => fs.writeFileSync(file, line + hashOf(line).toString("hex"));
 
 function copyOf(dir) {
   fs.cpSync(dir, `${dir}-copy`, { recursive: true });
@@ -498,16 +504,65 @@ test("a payment by the last release does not shorten the search", async () => {
 
 test("a wallet that was made by a fast clock searches from its last payment", async () => {
   const dir = await newDirectory();
-  execSync("sed -i 's/ / 9/' identity", { cwd: dir });
+  const [id, , origin] = fs.readFileSync(join(dir, "identity"), "utf8").split(/\s/);
+  writeLine(join(dir, "identity"), `${id} ${10 ** 14} ${origin}\n`);
+  fs.cpSync(dir, `${dir}-unused`, { recursive: true });
+  assert.equal((await beginSearch(sender, `${dir}-unused`))[1], 0);
+  await paidId(() => new Wallet(client, sender, dir, { ledger }).pay("k", "1"));
+  // As if it had been paid long ago. The salt is that of rule 8.
+  const expiryMs = 10n ** 9n;
+  const mask = hashOf(`${sender.publicKey} ${expiryMs} ${id}`).readBigUInt64BE();
+  const salt = (hashOf(`${id}k`).readBigUInt64BE() & ~0xfffn) ^ mask;
+  fs.writeFileSync(join(dir, "6b.0.lktx"), sender.sign(committee, "1", { expiryMs, salt }).bytes);
+  const [, fromMs] = await beginSearch(sender, copyOf(dir));
+  assert.equal(fromMs, Number(expiryMs) - client.committee.parameters.maxLifetimeMs);
+});
+
+test("an attempt that a copy has finished does not shorten its search", async () => {
+  const [original, madeMs] = [await newDirectory(), Date.now()];
+  const crashing = new Wallet(clientWith(crash), sender, original, { ledger });
+  await assert.rejects(crashing.pay("k", "1"), /crash/);
+  const dir = copyOf(original);
+  await paidId(() => new Wallet(client, sender, dir, { ledger }).pay("k", "1"));
+  const [, fromMs] = await beginSearch(sender, dir);
+  assert.ok(fromMs <= madeMs - client.committee.parameters.maxLifetimeMs);
+});
+
+test("damage to the time of a search is an error", async () => {
+  const dir = copyOf(await newDirectory());
+  const [gap] = await beginSearch(sender, dir);
+  const whole = fs.readFileSync(gap, "utf8");
+  for (const damage of [whole.slice(0, 20), whole.replace(" 1", " 0")]) {
+    fs.writeFileSync(gap, damage);
+    await assert.rejects(new Wallet(client, sender, dir, { ledger }).cancel("k"), {
+      code: "damaged",
+    });
+  }
+});
+
+test("a fast clock lengthens a search by a lifetime at most", async (t) => {
+  const [dir, { now }] = [copyOf(await newDirectory()), Date];
+  t.mock.method(Date, "now", () => now() + 8 * 3_600_000);
+  const copy = new Wallet(client, sender, dir, { ledger: new Ledger(committee) });
+  const [, , untilMs] = await gapOf(copy, dir);
+  const { maxLifetimeMs } = (await client.refreshCommittees()).newest.parameters;
+  assert.ok(untilMs < now() + 3 * maxLifetimeMs);
+});
+
+test("callers that all miss the tally agree on one origin", async () => {
+  const dir = await newDirectory();
+  fs.rmSync(join(dir, "tally"));
   const wallet = new Wallet(client, sender, dir, { ledger });
-  await paidId(() => wallet.pay("k", "1"));
-  // As if it had been paid long ago.
-  const { salt } = (await wallet.cancel("k")).transaction;
-  fs.writeFileSync(
-    join(dir, "6b.0.lktx"),
-    sender.sign(committee, "1", { expiryMs: 1n, salt }).bytes,
-  );
-  assert.equal((await beginSearch(sender, copyOf(dir)))[1], 0);
+  await Promise.all([..."abcdefgh"].map((key) => wallet.cancel(key, { timeoutMs: 1 })));
+  assert.equal(fs.readdirSync(dir).filter((it) => it.startsWith("removed.")).length, 1);
+});
+
+test("a damaged or missing identity is an error", async () => {
+  for (const damage of ["sed -i '1s/^./00/'", "sed -i '1s/ / 9/'", "rm"]) {
+    const dir = await newDirectory();
+    execSync(`${damage} identity`, { cwd: dir });
+    await assert.rejects(new Wallet(client, sender, dir).cancel("k"), { code: "damaged" });
+  }
 });
 
 test("a large copy stops reading its attempts at the deadline", async (t) => {
@@ -530,7 +585,7 @@ test("damage to what a search has found is an error", async () => {
   const dir = copyOf(original);
   await paidId(() => new Wallet(client, sender, original, { ledger }).pay("k", "1"));
   const [gap, fromMs] = await beginSearch(sender, dir);
-  fs.writeFileSync(gap, `${fromMs} ${Date.now() + 1_000}\n`);
+  writeLine(gap, `${fromMs} ${Date.now() + 1_000}\n`);
   const copy = new Wallet(client, sender, dir, { ledger });
   await paidId(() => copy.pay("other", "1"));
   const files = fs.readdirSync(dir).filter((it) => it.startsWith("found."));
@@ -545,13 +600,23 @@ test("damage to what a search has found is an error", async () => {
   }
 });
 
-test("one sender's payments hide nothing from another", async () => {
-  const [dir, madeMs] = [await newDirectory(), Date.now()];
-  await paidId(() => new Wallet(client, sender, dir, { ledger }).pay("k", "1"));
-  fs.writeFileSync(join(dir, "tally"), "");
-  const [, fromMs] = await beginSearch(new Sender(), dir);
-  assert.ok(fromMs <= madeMs - committee.parameters.maxLifetimeMs);
-});
+for (const isSnapshot of [false, true]) {
+  const kind = isSnapshot ? "snapshot" : "backup";
+  test(`one sender's payments hide nothing from another, in a ${kind}`, async () => {
+    const [original, other, paid] = [await newDirectory(), new Sender(), {}];
+    const [old, wallet] = [copyOf(original), new Wallet(client, sender, original, { ledger })];
+    for (const key of "kcd") paid[key] = await paidId(() => wallet.pay(key, "1"));
+    if (isSnapshot) execSync(`cat ${old}/tally > tally && rm 6?.*`, { cwd: original });
+    const dir = isSnapshot ? original : old;
+    const [gap, fromMs] = await beginSearch(other, dir);
+    writeLine(gap, `${fromMs} ${Date.now() + 1_000}\n`);
+    const [others, own] = [other, sender].map((it) => new Wallet(client, it, dir, { ledger }));
+    assert.equal(await paidId(() => others.cancel("c")), paid.c);
+    await assert.rejects(others.pay("k", "1"), { code: "key_reused" });
+    for (const key of ["new 1", "new 2", "new 3"]) await paidId(() => others.pay(key, "1"));
+    for (const key of "kd") assert.equal(await paidId(() => own.pay(key, "1")), paid[key]);
+  });
+}
 
 describe("an old copy finds in the log what it lacks", { concurrency: 3 }, () => {
   const backup = "rm -r w && cp -a old w";
@@ -576,7 +641,7 @@ describe("an old copy finds in the log what it lacks", { concurrency: 3 }, () =>
       execSync(restore, { cwd });
       const [gap, fromMs] = await beginSearch(sender, join(cwd, "w"));
       // Nothing is in flight here, so the test need not wait for five minutes.
-      fs.writeFileSync(gap, `${fromMs} ${Date.now() + 1_000}\n`);
+      writeLine(gap, `${fromMs} ${Date.now() + 1_000}\n`);
       const copy = new Wallet(client, sender, join(cwd, "w"), { ledger, lifetimeMs: 1_000 });
       assert.equal(await paidId(() => copy.pay("k", "2")), paid);
       assert.equal(await paidId(() => copy.cancel("c")), other);

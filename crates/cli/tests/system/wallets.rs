@@ -11,7 +11,7 @@ use larkspur_harness::{
     faults::{Action, Target},
 };
 use larkspur_proof::{
-    Digest, ForcedProof, Height, Round, SecretKey, Transaction, TransactionDraft, Via,
+    Digest, ForcedProof, Height, Round, SecretKey, Transaction, TransactionDraft, TxId, Via,
     codec::Codec, fixtures::Fixture,
 };
 use tempfile::TempDir;
@@ -284,10 +284,7 @@ async fn an_old_copy_finds_in_the_log_what_it_lacks() {
         let dir = TempDir::new().unwrap();
         shell(&dir, "mkdir wallet && touch wallet/larkspur-wallet");
         let open = || Wallet::open(stage.client.clone(), key(), dir.path().join("wallet")).unwrap();
-        let id = |payment| match payment {
-            Payment::Paid(paid) => *paid.transaction.id(),
-            other => panic!("{other:?}"),
-        };
+        let id = paid_id;
         if was_used {
             id(outcome(async || open().pay("first", b"1").await).await);
         }
@@ -302,7 +299,7 @@ async fn an_old_copy_finds_in_the_log_what_it_lacks() {
         copy.lifetime = Duration::from_secs(2);
         let (gap, from_ms) = begin_search(stage, &copy, &dir).await;
         // Nothing is in flight here, so the test need not wait for five minutes.
-        fs::write(gap, format!("{from_ms} {}\n", unix_ms() + 2_000)).unwrap();
+        write_line(gap, format!("{from_ms} {}\n", unix_ms() + 2_000));
         assert_eq!(id(outcome(async || copy.pay("k", b"2").await).await), paid, "paid twice");
         assert_eq!(id(outcome(async || copy.cancel("c").await).await), other);
         assert_ne!(id(outcome(async || open().pay("new", b"2").await).await), paid);
@@ -345,22 +342,64 @@ async fn begin_search(stage: &Stage, copy: &Wallet, dir: &TempDir) -> (PathBuf, 
         early = outcome(async || copy.cancel("unused").await) => panic!("no search: {early:?}"),
     };
     let text = fs::read_to_string(&gap).unwrap();
-    let (from_ms, until_ms) = text.trim().split_once(' ').unwrap();
+    let (from_ms, until_ms) = text.lines().next().unwrap().split_once(' ').unwrap();
     assert!(until_ms.parse::<u64>().unwrap() >= began_ms + greatest_lifetime_ms(stage));
     (gap, from_ms.parse().unwrap())
 }
 
 #[tokio::test]
 async fn one_senders_payments_hide_nothing_from_another() {
-    let (stage, dir) = (chosen_network().await, TempDir::new().unwrap());
-    let path = dir.path().join("wallet");
-    Wallet::create(&path).unwrap();
-    let made_ms = unix_ms();
-    let open = |key| Wallet::open(stage.client.clone(), key, &path).unwrap();
-    assert!(matches!(outcome(async || open(key()).pay("k", b"1").await).await, Payment::Paid(_)));
-    fs::write(path.join("tally"), b"").unwrap();
-    let (_, from_ms) = begin_search(&stage, &open(SecretKey::from_seed(&[8; 32])), &dir).await;
-    assert!(from_ms <= made_ms - greatest_lifetime_ms(&stage));
+    let stage = &chosen_network().await;
+    let snapshot = "cat old/tally > wallet/tally && rm wallet/6?.*";
+    join_all([snapshot, "rm -r wallet && cp -a old wallet"].map(|restore| async move {
+        let dir = TempDir::new().unwrap();
+        let path = dir.path().join("wallet");
+        Wallet::create(&path).unwrap();
+        shell(&dir, "cp -a wallet old");
+        let open = |key| Wallet::open(stage.client.clone(), key, &path).unwrap();
+        let (own, others) = (open(key()), open(SecretKey::from_seed(&[8; 32])));
+        let pay = async |by: &Wallet, key| paid_id(outcome(async || by.pay(key, b"1").await).await);
+        let [k, c, d] = [pay(&own, "k").await, pay(&own, "c").await, pay(&own, "d").await];
+        shell(&dir, restore);
+
+        let (gap, from_ms) = begin_search(stage, &others, &dir).await;
+        write_line(gap, format!("{from_ms} {}\n", unix_ms() + 2_000));
+        assert_eq!(paid_id(outcome(async || others.cancel("c").await).await), c);
+        assert!(matches!(others.pay("k", b"1").await, Err(WalletError::KeyReused)));
+        for key in ["new 1", "new 2", "new 3"] {
+            pay(&others, key).await;
+        }
+        assert_eq!([pay(&own, "k").await, pay(&own, "d").await], [k, d], "paid twice");
+    }))
+    .await;
+}
+
+fn paid_id(payment: Payment) -> TxId {
+    let Payment::Paid(paid) = payment else { panic!("it was paid, and is {payment:?}") };
+    *paid.transaction.id()
+}
+
+#[tokio::test]
+async fn an_attempt_that_a_copy_has_finished_does_not_shorten_its_search() {
+    let (customer, dir) = (Customer::new().await, TempDir::new().unwrap());
+    let (stage, made_ms) = (&customer.stage, unix_ms());
+    customer.begin(Duration::from_secs(120)).await;
+    shell(&dir, &format!("cp -a '{}' wallet", customer.dir.path().display()));
+    let copy = Wallet::open(stage.client.clone(), key(), dir.path().join("wallet")).unwrap();
+    paid_id(outcome(async || copy.pay("k", b"pay 5").await).await);
+    assert!(begin_search(stage, &copy, &dir).await.1 <= made_ms - greatest_lifetime_ms(stage));
+}
+
+#[tokio::test]
+async fn a_damaged_or_missing_identity_is_an_error() {
+    let stage = chosen_network().await;
+    for damage in ["sed -i '1s/^./000/'", "sed -i '1s/ / 9/'", "rm"] {
+        let dir = TempDir::new().unwrap();
+        Wallet::create(&dir).unwrap();
+        shell(&dir, &format!("{damage} identity"));
+        let said = Wallet::open(stage.client.clone(), key(), &dir).unwrap().cancel("k").await;
+        assert!(said.is_err_and(|it| it.to_string().contains("identity is")), "{damage}");
+    }
 }
 
 #[tokio::test]
@@ -390,16 +429,36 @@ async fn a_payment_that_was_made_without_a_search_does_not_shorten_it() {
 async fn a_wallet_that_was_made_by_a_fast_clock_searches_from_its_last_payment() {
     let (stage, dir) = (chosen_network().await, TempDir::new().unwrap());
     Wallet::create(dir.path().join("wallet")).unwrap();
-    shell(&dir, "sed -i 's/ / 9/' wallet/identity");
-    let mut wallet = Wallet::open(stage.client.clone(), key(), dir.path().join("wallet")).unwrap();
-    let Payment::Paid(paid) = outcome(async || wallet.pay("k", b"1").await).await else { panic!() };
-    // As if it had been paid long ago.
-    let draft = stage.client.draft(b"1", Duration::ZERO);
-    let old = TransactionDraft { expiry_ms: 1, salt: paid.transaction.salt(), ..draft };
+    let saved = fs::read_to_string(dir.path().join("wallet/identity")).unwrap();
+    let [id, _, origin, ..] = Vec::from_iter(saved.split_whitespace())[..] else { panic!() };
+    write_line(dir.path().join("wallet/identity"), format!("{id} 100000000000000 {origin}\n"));
+    let wallet = Wallet::open(stage.client.clone(), key(), dir.path().join("wallet")).unwrap();
+    let unused = TempDir::new().unwrap();
+    shell(&dir, &format!("cp -a wallet '{}'", unused.path().display()));
+    let copy = Wallet::open(stage.client.clone(), key(), unused.path().join("wallet")).unwrap();
+    assert_eq!(begin_search(&stage, &copy, &unused).await.1, 0);
+
+    paid_id(outcome(async || wallet.pay("k", b"1").await).await);
+    // As if it had been paid long ago. The salt is that of rule 8.
+    let hash = |text: String| u64::from_str_radix(&sha256(&text)[..16], 16).unwrap();
+    let (expiry_ms, sender) = (1_000_000_000, key().public());
+    let salt = (hash(format!("{id}k")) & !0xfff) ^ hash(format!("{sender} {expiry_ms} {id}"));
+    let old = TransactionDraft { expiry_ms, salt, ..stage.client.draft(b"1", Duration::ZERO) };
     fs::write(dir.path().join("wallet/6b.0.lktx"), old.sign(&key()).bytes()).unwrap();
     shell(&dir, "mv wallet old && cp -a old wallet");
-    wallet.lifetime = Duration::from_secs(2);
-    assert_eq!(begin_search(&stage, &wallet, &dir).await.1, 0);
+    let (_, from_ms) = begin_search(&stage, &wallet, &dir).await;
+    let limit_ms = stage.client.committees().newest().parameters().max_lifetime_ms;
+    assert_eq!(from_ms, expiry_ms - u64::from(limit_ms));
+}
+
+fn write_line(file: PathBuf, line: String) {
+    fs::write(file, format!("{line}{}", sha256(&line))).unwrap();
+}
+
+/// In hexadecimal.
+fn sha256(text: &str) -> String {
+    let said = Command::new("sh").args(["-c", r#"printf %s "$0" | sha256sum"#, text]).output();
+    String::from_utf8_lossy(&said.unwrap().stdout[..64]).into()
 }
 
 /// Calls until the outcome is known.

@@ -6,12 +6,14 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use sha2::{Digest, Sha256};
 use tempfile::NamedTempFile;
 
 use crate::certificates::off_thread;
 
 /// This file, whatever it holds, tells a wallet from an empty mount point.
 pub const MARK: &str = "larkspur-wallet";
+const CHECKSUM_BYTES: usize = 64;
 
 pub struct Directory(PathBuf);
 
@@ -75,6 +77,14 @@ pub fn create(dir: &Path, name: &str, bytes: &[u8]) -> io::Result<Vec<u8>> {
     // Whoever made the file may not have got this far.
     sync(dir)?;
     fs::read(path)
+}
+
+pub fn with_checksum(lines: &[u8]) -> Vec<u8> {
+    [lines, hex::encode(Sha256::digest(lines)).as_bytes()].concat()
+}
+
+pub fn has_checksum(saved: &[u8]) -> bool {
+    saved == with_checksum(&saved[..saved.len().saturating_sub(CHECKSUM_BYTES)])
 }
 
 pub fn no_wallet(path: &Path) -> io::Error {

@@ -12,7 +12,8 @@ use larkspur_proof::NetworkId;
 use sha2::{Digest, Sha256};
 use tempfile::NamedTempFile;
 
-use super::directory::{MARK, create, unless};
+use super::directory::{MARK, create, has_checksum, unless, with_checksum};
+use crate::salts::Salts;
 
 /// With an origin, it names the record that this origin began with a missing tally.
 pub const REMOVED: &str = "removed.";
@@ -24,19 +25,27 @@ pub struct Identity {
     id: String,
     pub made_ms: u64,
     /// The [origin](Self::origin) of the directory that was first given this identity.
-    pub first_origin: String,
+    first_origin: String,
 }
 
 impl Identity {
     pub fn read(dir: &Path) -> io::Result<Option<Self>> {
-        let saved = unless(&[ErrorKind::NotFound], fs::read(dir.join(IDENTITY)))?;
+        // Read first, as it grows only once there is an identity.
+        let tally = unless(&[ErrorKind::NotFound], fs::metadata(dir.join(TALLY)))?;
+        let path = dir.join(IDENTITY);
+        let saved = unless(&[ErrorKind::NotFound], fs::read(&path))?;
+        if saved.is_none() && tally.is_some_and(|it| it.len() > 0) {
+            let why = format!("{} is missing", path.display());
+            return Err(io::Error::new(ErrorKind::InvalidData, why));
+        }
         saved.map(|it| Self::parse(dir, &it)).transpose()
     }
 
     fn parse(dir: &Path, saved: &[u8]) -> io::Result<Self> {
-        if let [id, made_ms, origin] =
+        if let [id, made_ms, origin, _checksum] =
             Vec::from_iter(String::from_utf8_lossy(saved).split_whitespace())[..]
-            && let (Ok(_), Ok(made_ms)) = (hex::decode(id), made_ms.parse())
+            && has_checksum(saved)
+            && let Ok(made_ms) = made_ms.parse()
         {
             return Ok(Self { id: id.into(), made_ms, first_origin: origin.into() });
         }
@@ -58,27 +67,36 @@ impl Identity {
         });
         create(dir, TALLY, b"")?;
         let ours = format!("{} {}\n", noted.unwrap_or(new), origin_of(dir, &dir.join(TALLY))?);
-        Self::parse(dir, &create(dir, IDENTITY, ours.as_bytes())?)
+        Self::parse(dir, &create(dir, IDENTITY, &with_checksum(ours.as_bytes()))?)
     }
 
-    /// By this a copy knows the key's transactions in the log.
-    pub fn salt(&self, key: &str) -> u64 {
-        let hash = Sha256::digest(format!("{}{key}", self.id));
-        u64::from_be_bytes(*hash.first_chunk().expect("a hash has 32 bytes"))
+    pub fn salts(&self) -> Salts {
+        Salts { wallet_id: self.id.clone() }
+    }
+
+    /// The name of this copy's `copy` file, unless the directory lacks no payment.
+    pub fn gap_name(&self, dir: &Path) -> io::Result<Option<String>> {
+        let origin = self.origin(dir)?;
+        let name = format!("copy.{origin}");
+        let is_whole =
+            origin == self.first_origin || dir.join(format!("{name}.whole")).try_exists()?;
+        Ok((!is_whole).then_some(name))
     }
 
     /// A name that changes whenever the directory is copied, or is seen to have gone back.
-    pub fn origin(&self, dir: &Path) -> io::Result<String> {
+    fn origin(&self, dir: &Path) -> io::Result<String> {
         // Read first, as it is written last.
         let noted = self.note().and_then(fs::metadata).map_or(0, |it| it.len());
         let path = dir.join(TALLY);
-        if unless(&[ErrorKind::NotFound], fs::metadata(&path))?.is_none_or(|it| it.len() < noted) {
+        let counted = unless(&[ErrorKind::NotFound], fs::metadata(&path))?.map(|it| it.len());
+        if counted.is_none_or(|it| it < noted) {
             let new = NamedTempFile::with_suffix_in(".tmp", dir)?;
             new.as_file().set_len(noted)?;
-            if !path.try_exists()? {
-                create(dir, &format!("{REMOVED}{}", origin_of(dir, new.path())?), b"")?;
+            if counted.is_some() {
+                new.persist(&path)?;
+            } else {
+                replace_missing_tally(dir, new)?;
             }
-            new.persist(&path)?;
         }
         origin_of(dir, &path)
     }
@@ -102,6 +120,20 @@ impl Identity {
 
     fn note(&self) -> io::Result<PathBuf> {
         Ok(notes()?.join(&self.id))
+    }
+}
+
+/// The first caller decides, as a record of an origin that never searches would last.
+fn replace_missing_tally(dir: &Path, new: NamedTempFile) -> io::Result<()> {
+    let record = format!("{REMOVED}{}", origin_of(dir, new.path())?);
+    create(dir, &record, b"")?;
+    // A loser keeps its file until the record is gone, so that no other caller gets the same inode.
+    match new.persist_noclobber(dir.join(TALLY)) {
+        Ok(_) => Ok(()),
+        Err(lost) if lost.error.kind() == ErrorKind::AlreadyExists => {
+            fs::remove_file(dir.join(record))
+        }
+        Err(failed) => Err(failed.error),
     }
 }
 

@@ -31,6 +31,7 @@ use self::{
 };
 use crate::{
     Client, Error, ExpectedPayment, Fate, Inclusion, Outcome, Paid, Placement, network::now_ms,
+    salts::Salts,
 };
 
 const MAX_KEY_BYTES: usize = 100;
@@ -112,7 +113,8 @@ impl Wallet {
     /// start: in the place of a wallet that is lost or not mounted, a new one pays every key again.
     pub fn create(directory: impl AsRef<Path>) -> io::Result<()> {
         Directory::make(directory.as_ref())?;
-        Identity::give(directory.as_ref(), None).map(drop)
+        // The count shows that it has had an identity, in case that file is lost.
+        Identity::give(directory.as_ref(), None)?.count(directory.as_ref())
     }
 
     /// Opens the directory in which it remembers payments, which [`Self::create`] has made.
@@ -198,9 +200,7 @@ impl Wallet {
             if let Some(paid) = self.saved_proof(&attempt, &transaction, deadline).await? {
                 return Ok(Payment::Paid(paid));
             }
-            if order.is_some() {
-                self.count_sending().await?;
-            }
+            self.prepare(&attempt, order.is_some()).await?;
             let deciding = self.decide(&transaction, order, deadline, &mut last_refusal);
             match timeout_at(deadline, deciding).await {
                 Ok(Some(Decision::Paid(paid))) => {
@@ -235,13 +235,15 @@ impl Wallet {
             }
             _ => {
                 self.require_wallet().await?;
-                let salt = match self.catch_up(deadline).await? {
-                    Ok(identity) => identity.salt(key),
+                let salts = match self.catch_up(deadline).await? {
+                    Ok(identity) => identity.salts(),
                     Err(why) => return Ok(Break(Payment::Unknown { last_refusal: Some(why) })),
                 };
-                match (self.found(salt).await?, order) {
+                match (self.found(salts.digest(key)).await?, order) {
                     (Some(found), _) => found,
-                    (None, Some(order)) => self.sign(order, salt, deadline).await?.to_bytes(),
+                    (None, Some(order)) => {
+                        self.sign(key, order, &salts, deadline).await?.to_bytes()
+                    }
                     (None, None) => CANCELLED.to_vec(),
                 }
             }
@@ -267,8 +269,9 @@ impl Wallet {
 
     async fn sign(
         &self,
+        key: &str,
         Order { payload, via }: Order<'_>,
-        salt: u64,
+        salts: &Salts,
         deadline: Instant,
     ) -> Result<Transaction, WalletError> {
         self.exchange_closings().await?;
@@ -288,6 +291,7 @@ impl Wallet {
             );
         }
         let draft = self.client.draft(payload, lifetime);
+        let salt = salts.salt(key, self.sender.public(), draft.expiry_ms);
         let signed = TransactionDraft { via, salt, ..draft }.sign(&self.sender);
         Ok(signed.check_fits(&newest()).map(|()| signed)?)
     }

@@ -7,27 +7,22 @@ use std::{
 
 use larkspur_api::{Code, Refusal};
 use larkspur_proof::Transaction;
-use sha2::{Digest, Sha256};
 use tokio::time::{Instant, timeout_at};
 
 use super::{
     Wallet,
+    directory::{create, has_checksum, with_checksum},
     identity::{Identity, REMOVED, damaged},
     parse_name, stem,
 };
-use crate::{certificates::off_thread, network::now_ms};
+use crate::{certificates::off_thread, network::now_ms, salts::Salts};
 
-const CHECKSUM_BYTES: usize = 64;
 /// This many attempts are read to choose the start of a search, even after the deadline.
 const MIN_ATTEMPTS_READ: usize = 100;
 
-fn with_checksum(lines: &[u8]) -> Vec<u8> {
-    [lines, hex::encode(Sha256::digest(lines)).as_bytes()].concat()
-}
-
 /// Finds are grouped, so that a search writes few files, and a payment reads few of the finds.
-fn found_stem(salt: u64) -> String {
-    format!("found.{:x}", salt >> 60)
+fn found_stem(digest: u64) -> String {
+    format!("found.{:x}", digest >> 60)
 }
 
 impl Wallet {
@@ -36,28 +31,26 @@ impl Wallet {
         &self,
         deadline: Instant,
     ) -> io::Result<Result<Identity, Refusal>> {
-        let (dir, sender) = (self.files.path().to_owned(), self.sender.public());
+        let dir = self.files.path().to_owned();
         let network = Some(self.client.committee().network());
-        let (origin, identity) = off_thread(move || {
+        let (copy, identity) = off_thread(move || {
             let identity =
                 Identity::read(&dir)?.map_or_else(|| Identity::give(&dir, network), Ok)?;
-            identity.origin(&dir).map(|origin| (origin, identity))
+            identity.gap_name(&dir).map(|copy| (copy, identity))
         })
         .await?;
-        let copy = format!("copy.{origin}.{sender}");
+        let Some(copy) = copy else { return Ok(Ok(identity)) };
         let whole = format!("{copy}.whole");
-        if origin == identity.first_origin || self.files.read(&whole).await?.is_some() {
-            return Ok(Ok(identity));
-        }
         let sent = match self.gap(&copy, &identity, deadline).await? {
             Some((from_ms, until_ms)) => {
-                timeout_at(deadline, self.client.sent_by(sender, from_ms, until_ms)).await.ok()
+                let search = self.client.sent_by(identity.salts(), from_ms, until_ms);
+                timeout_at(deadline, search).await.ok()
             }
             None => None,
         };
         let why = match sent {
             Some(Ok(sent)) => {
-                self.save_found(&sent).await?;
+                self.save_found(&identity.salts(), &sent).await?;
                 return self.files.create(&whole, b"").await.map(|_| Ok(identity));
             }
             Some(Err(error)) => format!("has failed ({error})"),
@@ -70,11 +63,12 @@ impl Wallet {
         Ok(Err(Refusal::new(Code::CatchingUp, why)))
     }
 
-    async fn save_found(&self, sent: &[Transaction]) -> io::Result<()> {
+    async fn save_found(&self, salts: &Salts, sent: &[Transaction]) -> io::Result<()> {
         let mut groups = BTreeMap::<_, Vec<u8>>::new();
         for it in sent {
-            let line = format!("{:016x} {}\n", it.salt(), hex::encode(it.bytes()));
-            groups.entry(found_stem(it.salt())).or_default().extend(line.as_bytes());
+            let digest = salts.digest_in(it);
+            let line = format!("{digest:016x} {}\n", hex::encode(it.bytes()));
+            groups.entry(found_stem(digest)).or_default().extend(line.as_bytes());
         }
         for (stem, lines) in groups {
             let (lines, mut number) = (with_checksum(&lines), 0);
@@ -85,13 +79,13 @@ impl Wallet {
         Ok(())
     }
 
-    /// The first transaction with this salt that any search has found.
-    pub(super) async fn found(&self, salt: u64) -> io::Result<Option<Vec<u8>>> {
-        let prefix = format!("{salt:016x} ");
+    /// The first transaction with this key's digest that any search has found.
+    pub(super) async fn found(&self, digest: u64) -> io::Result<Option<Vec<u8>>> {
+        let prefix = format!("{digest:016x} ");
         for number in 0.. {
-            let name = format!("{}.{number}", found_stem(salt));
+            let name = format!("{}.{number}", found_stem(digest));
             let Some(saved) = self.files.read(&name).await? else { break };
-            if saved != with_checksum(&saved[..saved.len().saturating_sub(CHECKSUM_BYTES)]) {
+            if !has_checksum(&saved) {
                 return Err(damaged(&self.files.path_of(&name)));
             }
             let text = String::from_utf8_lossy(&saved);
@@ -115,15 +109,19 @@ impl Wallet {
         let saved = match self.files.read(name).await? {
             Some(saved) => saved,
             None => match self.measure_gap(identity, deadline).await? {
-                Some(gap) => self.files.create(name, gap.as_bytes()).await?,
+                Some(gap) => self.files.create(name, &with_checksum(gap.as_bytes())).await?,
                 None => return Ok(None),
             },
         };
         let parse = || {
-            let (from_ms, until_ms) = str::from_utf8(&saved).ok()?.trim().split_once(' ')?;
+            let (from_ms, until_ms) =
+                str::from_utf8(&saved).ok()?.lines().next()?.split_once(' ')?;
             from_ms.parse().ok().zip(until_ms.parse().ok())
         };
-        parse().map(Some).ok_or_else(|| damaged(&self.files.path_of(name)))
+        parse()
+            .filter(|_| has_checksum(&saved))
+            .map(Some)
+            .ok_or_else(|| damaged(&self.files.path_of(name)))
     }
 
     async fn measure_gap(
@@ -132,27 +130,29 @@ impl Wallet {
         deadline: Instant,
     ) -> io::Result<Option<String>> {
         self.exchange_closings().await?;
-        // This machine's clock may be slow, and the limit may have been raised since the copy was made.
+        // This machine's clock may be wrong, and the limit may have been raised since the copy was made.
         let Ok(present_ms) = timeout_at(deadline, self.client.present_ms()).await else {
             return Ok(None);
         };
-        let now_ms = present_ms.max(now_ms());
         let limit_ms: u64 =
             self.client.network.certificates.newest().parameters().max_lifetime_ms.into();
-        let from_ms =
-            self.last_whole_ms(identity, deadline).await?.min(now_ms).saturating_sub(limit_ms);
+        let now_ms = now_ms().clamp(present_ms, present_ms + limit_ms);
+        let from_ms = match self.last_whole_ms(identity, deadline).await? {
+            // A time that is still far ahead is from a wrong clock, and says nothing.
+            whole_ms if whole_ms > now_ms + limit_ms => 0,
+            whole_ms => whole_ms.min(now_ms).saturating_sub(limit_ms),
+        };
         // A lost attempt may have had any lifetime that the network allows.
         Ok(Some(format!("{from_ms} {}\n", now_ms + limit_ms)))
     }
 
-    /// The latest expiry of a payment that was begun while the directory lacked none. An earlier
+    /// The latest expiry of a payment that was proved while the directory lacked none. An earlier
     /// one only lengthens the search, so it stops reading at the deadline.
     async fn last_whole_ms(&self, identity: &Identity, deadline: Instant) -> io::Result<u64> {
-        let (names, sender) =
-            (BTreeSet::from_iter(self.files.names().await?), self.sender.public());
+        let (names, salts) = (BTreeSet::from_iter(self.files.names().await?), identity.salts());
         let mut newest_ms = None;
         // Before its owner removed the tally, it may have paid as an unnoticed copy.
-        let is_unsearched = |origin| !names.contains(&format!("copy.{origin}.{sender}.whole"));
+        let is_unsearched = |origin| !names.contains(&format!("copy.{origin}.whole"));
         if names.iter().filter_map(|it| it.strip_prefix(REMOVED)).any(is_unsearched) {
             return Ok(identity.made_ms);
         }
@@ -162,12 +162,13 @@ impl Wallet {
                 break;
             }
             let attempt = stem(&key, number);
-            // An attempt without a proof may have been dated by a wrong clock. One with another salt is
-            // from 0.2.0, which notices no copy.
+            // A wrong clock may have dated it, unless it was proved before the copy was made. One with
+            // another salt is from 0.2.0, which notices no copy.
             if names.contains(&format!("{attempt}.proof"))
+                && !names.contains(&format!("{attempt}.late"))
                 && let Some(saved) = self.files.read(name).await?
                 && let Ok(Some(paid)) = self.decode(&attempt, saved)
-                && (paid.sender(), paid.salt()) == (sender, identity.salt(&key))
+                && salts.digest_in(&paid) == salts.digest(&key)
             {
                 newest_ms = newest_ms.max(Some(paid.id().expiry_ms()));
             }
@@ -175,8 +176,19 @@ impl Wallet {
         Ok(newest_ms.unwrap_or(identity.made_ms))
     }
 
-    pub(super) async fn count_sending(&self) -> io::Result<()> {
-        let dir = self.files.path().to_owned();
-        off_thread(move || Identity::read(&dir)?.map_or(Ok(()), |it| it.count(&dir))).await
+    /// Records what a later copy must know of a call that may get a proof (rules 9 and 10).
+    pub(super) async fn prepare(&self, attempt: &str, will_send: bool) -> io::Result<()> {
+        let (dir, late) = (self.files.path().to_owned(), format!("{attempt}.late"));
+        off_thread(move || {
+            let Some(identity) = Identity::read(&dir)? else { return Ok(()) };
+            if will_send {
+                identity.count(&dir)?;
+            }
+            if identity.gap_name(&dir)?.is_some() {
+                create(&dir, &late, b"")?;
+            }
+            Ok(())
+        })
+        .await
     }
 }

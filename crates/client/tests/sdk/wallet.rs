@@ -2,7 +2,7 @@
 
 use std::{
     fs,
-    path::Path,
+    path::{Path, PathBuf},
     sync::{Arc, Mutex},
     time::{Duration, SystemTime},
 };
@@ -316,19 +316,66 @@ async fn a_copy_takes_the_time_and_the_greatest_lifetime_from_the_network() {
     // So this machine's clock is ten minutes slow.
     stage.chain.certify_after(600_000, &[]);
     let present_ms = stage.chain.batches.borrow().last().unwrap().header().log_time_ms;
+    let (.., until_ms) = begin_search(&stage, &original).await;
+    assert!(until_ms >= present_ms + limit_ms, "the search ends too early");
+}
+
+/// Has a new copy choose the time to search. Returns the copy, the file that says so, and that time's end.
+async fn begin_search(stage: &Stage, original: &TempDir) -> (TempDir, PathBuf, u64) {
     let copy = TempDir::new().unwrap();
     for name in ["larkspur-wallet", "identity", "tally"] {
         fs::copy(original.path().join(name), copy.path().join(name)).unwrap();
     }
-    let options = Options { deadline: Duration::from_millis(500), ..stage.options };
+    let options = Options { deadline: Duration::from_millis(500), ..stage.options.clone() };
     let wallet = wallet(&stage.fixture, options, copy.path());
-    let gap = loop {
+    loop {
         assert!(matches!(wallet.cancel("order").await, Ok(Payment::Unknown { .. })));
-        let mut files = fs::read_dir(&copy).unwrap().map(Result::unwrap);
-        if let Some(gap) = files.find(|it| it.file_name().to_string_lossy().starts_with("copy.")) {
-            break fs::read_to_string(gap.path()).unwrap();
+        if let Some(gap) = files_named(&copy, "copy.").pop() {
+            let text = fs::read_to_string(&gap).unwrap();
+            return (copy, gap, text.split_whitespace().nth(1).unwrap().parse().unwrap());
         }
-    };
-    let until_ms: u64 = gap.trim().split_once(' ').unwrap().1.parse().unwrap();
-    assert!(until_ms >= present_ms + limit_ms, "the search ends too early");
+    }
+}
+
+fn files_named(dir: &TempDir, prefix: &str) -> Vec<PathBuf> {
+    let files = fs::read_dir(dir).unwrap().map(Result::unwrap);
+    let named = files.filter(|it| it.file_name().to_string_lossy().starts_with(prefix));
+    named.map(|it| it.path()).collect()
+}
+
+#[tokio::test]
+async fn a_fast_clock_lengthens_a_search_by_a_lifetime_at_most() {
+    let stage = Stage::new(&[Behaviour::Lax; 4]).await;
+    let limit_ms = u64::from(stage.fixture.committee.parameters().max_lifetime_ms);
+    // So this machine's clock is eight hours fast.
+    stage.chain.set_log_time(now_ms() - 8 * 3_600_000);
+    stage.chain.certify_after(1, &[]);
+    let present_ms = stage.chain.batches.borrow().last().unwrap().header().log_time_ms;
+    let (.., until_ms) = begin_search(&stage, &new_directory()).await;
+    assert_eq!(until_ms, present_ms + 2 * limit_ms);
+}
+
+#[tokio::test]
+async fn damage_to_the_time_of_a_search_is_an_error() {
+    let stage = stage().await;
+    stage.chain.certify_after(1, &[]);
+    let (copy, gap, _) = begin_search(&stage, &new_directory()).await;
+    let whole = fs::read_to_string(&gap).unwrap();
+    let options = Options { deadline: Duration::from_millis(500), ..stage.options };
+    for damaged in [&whole[..20], &whole.replace(" 1", " 0")] {
+        fs::write(&gap, damaged).unwrap();
+        let said = wallet(&stage.fixture, options.clone(), copy.path()).cancel("order").await;
+        assert!(said.is_err_and(|it| it.to_string().ends_with("is damaged")), "{damaged}");
+    }
+}
+
+#[tokio::test]
+async fn callers_that_all_miss_the_tally_agree_on_one_origin() {
+    let (fixture, dir) = (Fixture::new(4), new_directory());
+    fs::remove_file(dir.path().join("tally")).unwrap();
+    let options = Options { deadline: Duration::ZERO, ..offline(&fixture).await };
+    let wallet = wallet(&fixture, options, dir.path());
+    let said = future::join_all((0..20).map(|_| wallet.cancel("order"))).await;
+    assert!(said.iter().all(|it| matches!(it, Ok(Payment::Unknown { .. }))), "{said:?}");
+    assert_eq!(files_named(&dir, "removed.").len(), 1);
 }

@@ -38,6 +38,7 @@ from ._members import Members, Options
 from ._newest import Newest
 from ._ordered import OrderedStream
 from ._rpc import Response, Server, as_refusal
+from ._salts import Salts
 from ._search import LogSearch
 from ._submit import Outcome, Submission
 from ._transaction import SenderKey, Transaction, default_lifetime_ms
@@ -785,8 +786,8 @@ class Client:
             await asyncio.sleep(_POLL_S)
         return present_ms
 
-    async def _sent_by(self, sender: bytes, from_ms: int, until_ms: int) -> list[Transaction]:
-        """All that `sender` had in the log at `until_ms`, and that expires from `from_ms` on.
+    async def _sent_by(self, wallet: Salts, from_ms: int, until_ms: int) -> list[Transaction]:
+        """All that may be `wallet`'s in the log at `until_ms`, and that expires from `from_ms` on.
 
         It waits, without limit, until the log has settled that far.
         """
@@ -795,7 +796,7 @@ class Client:
             final = await self.final_round()
             if not final or min(final.closed_ms, final.settled_log_time_ms) < until_ms:
                 return None
-            return await self._search.sent_by(sender, from_ms, until_ms, final)
+            return await self._search.sent_by(wallet, from_ms, until_ms, final)
 
         return await _poll(sent)
 

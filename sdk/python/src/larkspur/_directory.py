@@ -3,11 +3,13 @@
 import os
 import tempfile
 from contextlib import suppress
+from hashlib import sha256
 from itertools import takewhile
 from pathlib import Path
 
 MARK = "larkspur-wallet"
 """This file, whatever it holds, tells a wallet from an empty mount point."""
+_CHECKSUM_BYTES = 64
 
 
 class Directory:
@@ -53,6 +55,14 @@ class Directory:
         # Whoever made the file may not have got this far.
         _sync(self.path)
         return (self.path / name).read_bytes()
+
+
+def with_checksum(lines: bytes) -> bytes:
+    return lines + sha256(lines).hexdigest().encode()
+
+
+def has_checksum(saved: bytes) -> bool:
+    return saved == with_checksum(saved[:-_CHECKSUM_BYTES])
 
 
 def _sync(path: Path) -> None:

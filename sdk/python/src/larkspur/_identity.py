@@ -14,8 +14,9 @@ from hashlib import sha256
 from pathlib import Path
 from typing import Self
 
-from ._directory import MARK, Directory
+from ._directory import MARK, Directory, has_checksum, with_checksum
 from ._errors import DamagedWallet
+from ._salts import Salts
 
 REMOVED = "removed."
 """With an origin, it names the record that this origin began with a missing tally."""
@@ -36,12 +37,16 @@ class Identity:
 
     @classmethod
     def read(cls, files: Directory) -> Self | None:
-        saved = files.read(_IDENTITY)
+        # Read first, as it grows only once there is an identity.
+        tally = files.path / _TALLY
+        had_one = tally.exists() and tally.stat().st_size > 0
+        if (saved := files.read(_IDENTITY)) is None and had_one:
+            raise DamagedWallet(f"{files.path / _IDENTITY} is missing")
         return None if saved is None else cls._parse(files.path, saved)
 
     @classmethod
     def _parse(cls, directory: Path, saved: bytes) -> Self:
-        if not (match := re.fullmatch(rb"([0-9a-f]+) (\d+) ([\d-]+)\s*", saved)):
+        if not (has_checksum(saved) and (match := re.match(rb"(\w+) (\d+) ([\d-]+)\n", saved))):
             raise DamagedWallet(f"{directory / _IDENTITY} is damaged")
         return cls(directory, match[1].decode(), int(match[2]), match[3].decode())
 
@@ -61,11 +66,17 @@ class Identity:
                 ours = noted if re.fullmatch(rb"[0-9a-f]{32} \d+", noted) else ours
         files.create(_TALLY, b"")
         ours += f" {_origin_of(files.path / _TALLY)}\n".encode()
-        return cls._parse(files.path, files.create(_IDENTITY, ours))
+        return cls._parse(files.path, files.create(_IDENTITY, with_checksum(ours)))
 
-    def salt(self, key: str) -> int:
-        """By this a copy knows the key's transactions in the log."""
-        return int.from_bytes(sha256((self.id + key).encode()).digest()[:8])
+    @property
+    def salts(self) -> Salts:
+        return Salts(self.id)
+
+    def gap_name(self) -> str | None:
+        """The name of this copy's `copy` file, or None if the directory lacks no payment."""
+        name = f"copy.{(origin := self.origin())}"
+        is_whole = origin == self.first_origin or (self.directory / f"{name}.whole").exists()
+        return None if is_whole else name
 
     def origin(self) -> str:
         """A name that changes whenever the directory is copied, or is seen to have gone back."""
@@ -73,13 +84,24 @@ class Identity:
         # Read first, as it is written last.
         with suppress(OSError):
             noted = self._note().stat().st_size
-        if not tally.exists() or tally.stat().st_size < noted:
+        if (is_missing := not tally.exists()) or tally.stat().st_size < noted:
             with tempfile.NamedTemporaryFile(dir=tally.parent, suffix=".tmp", delete=False) as new:
                 new.truncate(noted)
-            if not tally.exists():
-                Directory(self.directory).create(REMOVED + _origin_of(Path(new.name)), b"")
-            os.replace(new.name, tally)
+            if is_missing:
+                self._replace_missing_tally(Path(new.name))
+            else:
+                os.replace(new.name, tally)
         return _origin_of(tally)
+
+    def _replace_missing_tally(self, new: Path) -> None:
+        """The first caller decides, as a record of an origin that never searches would last."""
+        record = REMOVED + _origin_of(new)
+        Directory(self.directory).create(record, b"")
+        try:
+            os.link(new, self.directory / _TALLY)
+        except FileExistsError:
+            (self.directory / record).unlink()
+        new.unlink()
 
     def count(self) -> None:
         """Counts a sending, so that every earlier state of the directory is behind the note."""

@@ -13,6 +13,7 @@ from ._epochs import Committees
 from ._errors import Invalid, Refusal, require
 from ._ledger import FinalRound, Inbox
 from ._rpc import Server, as_refusal
+from ._salts import Salts
 from ._transaction import Transaction
 from .v1 import common_pb2, ledger_pb2
 
@@ -29,13 +30,16 @@ _TIMEOUT_S = 30.0
 class _Subject:
     """The transactions that a search looks for."""
 
-    sender: bytes
+    author: bytes | Salts
+    """A sender, or a wallet with any of its senders."""
     expiries_ms: range
-    keeps_transactions: bool = False
-    """A fate needs only their positions."""
 
     def covers(self, transaction: Transaction) -> bool:
-        return transaction.sender == self.sender and transaction.expiry_ms in self.expiries_ms
+        if transaction.expiry_ms not in self.expiries_ms:
+            return False
+        if isinstance(self.author, Salts):
+            return self.author.may_have_made(transaction)
+        return transaction.sender == self.author
 
 
 @dataclass
@@ -55,7 +59,8 @@ class _Search:
     def add(self, position: Position, transaction: Transaction) -> None:
         # An earlier call may have read its forced slot, which an earlier position makes void.
         self.found[transaction.id] = min(self.found.get(transaction.id, position), position)
-        if self.subject.keeps_transactions:
+        # A fate needs only positions.
+        if isinstance(self.subject.author, Salts):
             self.transactions.append(transaction)
 
 
@@ -87,10 +92,10 @@ class LogSearch:
         return (await self._search(subject, sought.expiry_ms, final)).found.get(sought.id)
 
     async def sent_by(
-        self, sender: bytes, from_ms: int, until_ms: int, final: FinalRound
+        self, wallet: Salts, from_ms: int, until_ms: int, final: FinalRound
     ) -> list[Transaction]:
         """`final` is verified, and has settled past `until_ms`."""
-        subject = _Subject(sender, range(from_ms, 1 << 64), keeps_transactions=True)
+        subject = _Subject(wallet, range(from_ms, 1 << 64))
         return list((await self._search(subject, until_ms, final)).transactions)
 
     async def _search(self, subject: _Subject, until_ms: int, final: FinalRound) -> _Search:

@@ -6,22 +6,21 @@ import re
 import time
 from contextlib import suppress
 from dataclasses import dataclass
-from hashlib import sha256
 from itertools import count
 
 from ._client import PLACEHOLDER_EXPIRY_MS, Client
 from ._committee import Committee
-from ._directory import MARK, Directory
+from ._directory import MARK, Directory, has_checksum, with_checksum
 from ._errors import DamagedWallet, Invalid, KeyReused, Refusal, Retry
 from ._identity import REMOVED, Identity
 from ._ledger import Dead
+from ._salts import Salts
 from ._saved_proofs import UNDECIDED, SavedProofs
 from ._submit import Confirmed, Refused, Unknown
 from ._transaction import SenderKey, Transaction, default_lifetime_ms
 from ._verifier import Paid
 
 _MAX_KEY_BYTES = 100
-_CHECKSUM_BYTES = 64
 # This many attempts are read to choose the start of a search, even after the deadline.
 _MIN_ATTEMPTS_READ = 100
 _CANCELLED = b"cancelled\n"
@@ -69,7 +68,8 @@ class Wallet:
         one pays every key again.
         """
         Directory.make(directory)
-        Identity.give(Directory(directory), None)
+        # The count shows that it has had an identity, in case that file is lost.
+        Identity.give(Directory(directory), None).count()
 
     def __init__(
         self,
@@ -146,8 +146,7 @@ class Wallet:
                     return verdict
                 if verdict.code in UNDECIDED:
                     undecided.append(proof)
-            if call.payload is not None and (identity := Identity.read(self._files)):
-                await asyncio.to_thread(identity.count)
+            await asyncio.to_thread(self._prepare, attempt, call)
             found: Paid | Dead | None = None
             with suppress(TimeoutError):
                 async with asyncio.timeout_at(deadline):
@@ -159,6 +158,14 @@ class Wallet:
             is_clock_behind = call.payload is not None and transaction.expiry_ms > _now_ms()
             if found is None or is_clock_behind:
                 return Unknown(transaction, call.refusal)
+
+    def _prepare(self, attempt: str, call: _Call) -> None:
+        """Records what a later copy must know of a call that may get a proof (rules 9 and 10)."""
+        if identity := Identity.read(self._files):
+            if call.payload is not None:
+                identity.count()
+            if identity.gap_name():
+                self._files.create(f"{attempt}.late", b"")
 
     async def _claim(
         self, key: str, attempt: str, successor: str, call: _Call, deadline: float
@@ -174,7 +181,7 @@ class Wallet:
         if proposed is None:
             self._require_wallet()
             try:
-                salt = (await self._catch_up(deadline)).salt(key)
+                salts = (await self._catch_up(deadline)).salts
             except Refusal as refusal:
                 placeholder = self._sender.sign(
                     self._client.committee,
@@ -183,12 +190,12 @@ class Wallet:
                     expiry_ms=PLACEHOLDER_EXPIRY_MS,
                 )
                 return Unknown(placeholder, refusal)
-            proposed = self._found(salt)
+            proposed = self._found(salts.digest(key))
         if proposed is None:
             proposed = (
                 _CANCELLED
                 if call.payload is None
-                else await self._sign(call.payload, salt, call, deadline)
+                else await self._sign(key, call.payload, salts, call, deadline)
             )
         saved = self._decode(name, await asyncio.to_thread(self._files.create, name, proposed))
         ours = (self._sender.public, call.payload)
@@ -198,18 +205,16 @@ class Wallet:
 
     async def _catch_up(self, deadline: float) -> Identity:
         """The wallet's identity, once the directory is known to lack no payment (rule 10)."""
-        files, sender = self._files, self._sender.public
+        files = self._files
         identity = Identity.read(files) or await asyncio.to_thread(
             Identity.give, files, self._client.committee.network
         )
-        origin = identity.origin()
-        copy = f"copy.{origin}.{sender.hex()}"
-        if origin == identity.first_origin or files.read(f"{copy}.whole") is not None:
+        if not (copy := identity.gap_name()):
             return identity
         try:
             async with asyncio.timeout_at(deadline):
                 from_ms, until_ms = await self._gap(copy, identity, deadline)
-                sent = await self._client._sent_by(sender, from_ms, until_ms)
+                sent = await self._client._sent_by(identity.salts, from_ms, until_ms)
         except (TimeoutError, Refusal, Invalid) as error:
             why = (
                 "has not ended yet" if isinstance(error, TimeoutError) else f"has failed ({error})"
@@ -219,27 +224,27 @@ class Wallet:
                 f"this wallet is a copy, and its search of the log for payments that it lacks {why}"
                 f". Call again. Only if it surely lacks none, create the file `{copy}.whole` in it",
             ) from None
-        await asyncio.to_thread(self._save_found, sent)
+        await asyncio.to_thread(self._save_found, identity.salts, sent)
         await asyncio.to_thread(files.create, f"{copy}.whole", b"")
         return identity
 
-    def _save_found(self, sent: list[Transaction]) -> None:
+    def _save_found(self, salts: Salts, sent: list[Transaction]) -> None:
         groups: dict[str, list[str]] = {}
         for it in sent:
-            line = f"{it.salt:016x} {it.encoded.hex()}\n"
-            groups.setdefault(_found_stem(it.salt), []).append(line)
+            digest = salts.digest_in(it)
+            groups.setdefault(_found_stem(digest), []).append(f"{digest:016x} {it.encoded.hex()}\n")
         for stem, group in groups.items():
-            lines, number = _with_checksum("".join(group).encode()), 0
+            lines, number = with_checksum("".join(group).encode()), 0
             while self._files.create(f"{stem}.{number}", lines) != lines:
                 number += 1
 
-    def _found(self, salt: int) -> bytes | None:
-        """The first transaction with this salt that any search has found."""
+    def _found(self, digest: int) -> bytes | None:
+        """The first transaction with this key's digest that any search has found."""
         number = 0
-        while (saved := self._files.read(name := f"{_found_stem(salt)}.{number}")) is not None:
-            if saved != _with_checksum(saved[:-_CHECKSUM_BYTES]):
+        while (saved := self._files.read(name := f"{_found_stem(digest)}.{number}")) is not None:
+            if not has_checksum(saved):
                 raise DamagedWallet(f"{self._files.path / name} is damaged")
-            if match := re.search(b"%016x (.*)" % salt, saved):
+            if match := re.search(b"%016x (.*)" % digest, saved):
                 return bytes.fromhex(match[1].decode())
             number += 1
         return None
@@ -248,42 +253,46 @@ class Wallet:
         """The time in which the directory may lack payments. The first caller decides."""
         if (saved := self._files.read(name)) is None:
             await asyncio.to_thread(self._proofs.exchange_closings)
-            # This machine's clock may be slow, and the limit may have been raised since the copy.
-            now_ms = max(await self._client._present_ms(), _now_ms())
+            # This machine's clock may be wrong, and the limit may have been raised since the copy.
+            present_ms = await self._client._present_ms()
             ends = time.monotonic() + deadline - asyncio.get_running_loop().time()
             saved = await asyncio.to_thread(
-                lambda: self._files.create(name, self._measure_gap(identity, now_ms, ends))
+                lambda: self._files.create(name, self._measure_gap(identity, present_ms, ends))
             )
-        if not (match := re.fullmatch(rb"(\d+) (\d+)\s*", saved)):
+        if not (has_checksum(saved) and (match := re.match(rb"(\d+) (\d+)\n", saved))):
             raise DamagedWallet(f"{self._files.path / name} is damaged")
         return int(match[1]), int(match[2])
 
-    def _measure_gap(self, identity: Identity, now_ms: int, ends: float) -> bytes:
+    def _measure_gap(self, identity: Identity, present_ms: int, ends: float) -> bytes:
         limit_ms = self._client.committee.parameters.max_lifetime_ms
-        from_ms = max(min(self._last_whole_ms(identity, ends), now_ms) - limit_ms, 0)
+        now_ms = min(max(_now_ms(), present_ms), present_ms + limit_ms)
+        whole_ms = self._last_whole_ms(identity, ends)
+        # A time that is still far ahead is from a wrong clock, and says nothing.
+        from_ms = 0 if whole_ms > now_ms + limit_ms else max(min(whole_ms, now_ms) - limit_ms, 0)
         # A lost attempt may have had any lifetime that the network allows.
-        return b"%d %d\n" % (from_ms, now_ms + limit_ms)
+        return with_checksum(b"%d %d\n" % (from_ms, now_ms + limit_ms))
 
     def _last_whole_ms(self, identity: Identity, ends: float) -> int:
-        """The latest expiry of a payment that was begun while the directory lacked none.
+        """The latest expiry of a payment that was proved while the directory lacked none.
 
         An earlier one only lengthens the search, so it stops reading when the call `ends`.
         """
-        names, sender, newest_ms = set(self._files.names()), self._sender.public, 0
+        names, salts, newest_ms = set(self._files.names()), identity.salts, 0
         # Before its owner removed the tally, it may have paid as an unnoticed copy.
         origins = (it.removeprefix(REMOVED) for it in names if it.startswith(REMOVED))
-        if any(f"copy.{it}.{sender.hex()}.whole" not in names for it in origins):
+        if any(f"copy.{it}.whole" not in names for it in origins):
             return identity.made_ms
         for read, match in enumerate(filter(None, map(_ATTEMPT.fullmatch, names))):
             if read >= _MIN_ATTEMPTS_READ and time.monotonic() >= ends:
                 break
-            # An attempt without a proof may have been dated by a wrong clock.
-            if f"{match[1]}.{match[2]}.proof" in names:
+            # A wrong clock may have dated it, unless it was proved before the copy was made.
+            attempt = f"{match[1]}.{match[2]}"
+            if f"{attempt}.proof" in names and f"{attempt}.late" not in names:
                 with suppress(Invalid, UnicodeError):
                     paid = Transaction.decode(self._files.read(match[0]) or b"")
                     # One with another salt is from 0.2.0, which notices no copy.
-                    salt = identity.salt(bytes.fromhex(match[1]).decode())
-                    if (paid.sender, paid.salt) == (sender, salt) and paid.expiry_ms > newest_ms:
+                    digest = salts.digest(bytes.fromhex(match[1]).decode())
+                    if salts.digest_in(paid) == digest and paid.expiry_ms > newest_ms:
                         paid.verify_signed(self._client.committee)
                         newest_ms = paid.expiry_ms
         return newest_ms or identity.made_ms
@@ -295,7 +304,9 @@ class Wallet:
                 raise self._files.no_wallet()
             self._files.create(MARK, b"")
 
-    async def _sign(self, payload: bytes, salt: int, call: _Call, deadline: float) -> bytes:
+    async def _sign(
+        self, key: str, payload: bytes, salts: Salts, call: _Call, deadline: float
+    ) -> bytes:
         def fits(committee: Committee) -> bool:
             limits = committee.parameters
             return (
@@ -318,7 +329,7 @@ class Wallet:
             payload,
             ledger_only=call.is_forced,
             expiry_ms=expiry_ms,
-            salt=salt,
+            salt=salts.salt(key, self._sender.public, expiry_ms),
         ).encoded
 
     def _decode(self, name: str, saved: bytes) -> Transaction | None:
@@ -435,13 +446,9 @@ class Wallet:
         return None
 
 
-def _found_stem(salt: int) -> str:
+def _found_stem(digest: int) -> str:
     """Finds are grouped, so that a search writes few files, and a payment reads few finds."""
-    return f"found.{salt >> 60:x}"
-
-
-def _with_checksum(lines: bytes) -> bytes:
-    return lines + sha256(lines).hexdigest().encode()
+    return f"found.{digest >> 60:x}"
 
 
 def _now_ms() -> int:

@@ -6,7 +6,16 @@ import fs from "node:fs/promises";
 import { homedir } from "node:os";
 import { dirname, join } from "node:path";
 
-import { damaged, type Directory, type Identity, MARK, REMOVED } from "../wallet-store.js";
+import { Salts } from "../salts.js";
+import {
+  damaged,
+  type Directory,
+  hasChecksum,
+  type Identity,
+  MARK,
+  REMOVED,
+  withChecksum,
+} from "../wallet-store.js";
 import { openFiles, unless } from "./directory.js";
 
 const [IDENTITY, TALLY] = ["identity", "tally"];
@@ -17,7 +26,13 @@ export function openDirectory(path: string, isNew = false): Directory {
   const [files, dir] = [openFiles(path, isNew), realpathSync(path)];
   return {
     ...files,
-    readIdentity: () => files.read(IDENTITY).then((saved) => saved && parse(dir, saved)),
+    async readIdentity() {
+      // Read first, as it grows only once there is an identity.
+      const hadOne = (await unless("ENOENT", fs.stat(join(dir, TALLY))))?.size;
+      const saved = await files.read(IDENTITY);
+      if (hadOne && !saved) throw damaged(IDENTITY, "missing");
+      return saved && parse(dir, saved);
+    },
     async giveIdentity(network) {
       const { mtimeMs } = await fs.stat(join(dir, MARK), { bigint: true });
       let ours = `${randomBytes(16).toString("hex")} ${Math.min(Number(mtimeMs), Date.now())}`;
@@ -28,37 +43,41 @@ export function openDirectory(path: string, isNew = false): Directory {
       }
       await files.create(TALLY, new Uint8Array());
       ours += ` ${await originOf(join(dir, TALLY))}\n`;
-      return parse(dir, await files.create(IDENTITY, Buffer.from(ours)));
+      return parse(dir, await files.create(IDENTITY, withChecksum(Buffer.from(ours))));
     },
   };
 }
 
 function parse(dir: string, saved: Uint8Array): Identity {
   const text = new TextDecoder().decode(saved);
-  const [, id, madeMs, firstOrigin] = /^([0-9a-f]+) (\d+) ([\d-]+)\s*$/.exec(text) ?? [];
-  if (!id || !firstOrigin) throw damaged(IDENTITY);
+  const [, id, madeMs, firstOrigin] = /^([0-9a-f]+) (\d+) ([\d-]+)\n/.exec(text) ?? [];
+  if (!id || !hasChecksum(saved)) throw damaged(IDENTITY);
   const tally = join(dir, TALLY);
+  /** A name that changes whenever the directory is copied, or is seen to have gone back. */
+  const origin = async () => {
+    // Read first, as it is written last.
+    const noted = (await inNotes((notes) => fs.stat(join(notes, id))))?.size ?? 0;
+    const counted = await unless("ENOENT", fs.stat(tally));
+    if (!counted || counted.size < noted) {
+      const temporary = join(dir, `${randomUUID()}.tmp`);
+      await fs.writeFile(temporary, "", { mode: 0o600 });
+      await fs.truncate(temporary, noted);
+      await (counted ? fs.rename(temporary, tally) : replaceMissingTally(dir, temporary));
+    }
+    return originOf(tally);
+  };
   return {
     madeMs: Number(madeMs),
-    firstOrigin,
-    salt: (key) => hashOf(id + key).readBigUInt64BE(),
-    async origin() {
-      // Read first, as it is written last.
-      const noted = (await inNotes((notes) => fs.stat(join(notes, id))))?.size ?? 0;
-      const counted = await unless("ENOENT", fs.stat(tally));
-      if (!counted || counted.size < noted) {
-        const temporary = join(dir, `${randomUUID()}.tmp`);
-        await fs.writeFile(temporary, "", { mode: 0o600 });
-        await fs.truncate(temporary, noted);
-        if (!counted)
-          await openFiles(dir).create(REMOVED + (await originOf(temporary)), new Uint8Array());
-        await fs.rename(temporary, tally);
-      }
-      return originOf(tally);
+    salts: new Salts(id),
+    async gapName() {
+      const now = await origin();
+      if (now === firstOrigin) return undefined;
+      const isWhole = await unless("ENOENT", fs.stat(join(dir, `copy.${now}.whole`)));
+      return isWhole ? undefined : `copy.${now}`;
     },
     async count() {
       // Otherwise counting could hide that it has gone back.
-      await this.origin();
+      await origin();
       await fs.appendFile(tally, "\0", { flag: "as" });
       const { size } = await fs.stat(tally);
       await inNotes(async (notes) => {
@@ -68,6 +87,15 @@ function parse(dir: string, saved: Uint8Array): Identity {
       });
     },
   };
+}
+
+/** The first caller decides, as a record of an origin that never searches would last. */
+async function replaceMissingTally(dir: string, temporary: string): Promise<void> {
+  const record = REMOVED + (await originOf(temporary));
+  await openFiles(dir).create(record, new Uint8Array());
+  const linking = fs.link(temporary, join(dir, TALLY)).then(() => true);
+  if (!(await unless("EEXIST", linking))) await fs.unlink(join(dir, record));
+  await fs.unlink(temporary);
 }
 
 /** Works where this machine keeps what must not go back with a wallet. One that cannot can still pay. */
