@@ -15,10 +15,7 @@ mod scrub;
 pub mod supply;
 mod volume;
 
-use std::{
-    collections::BTreeSet, convert::Infallible, ops::Range, path::PathBuf, sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeSet, convert::Infallible, ops::Range, path::PathBuf, sync::Arc};
 
 use larkspur_api::{tasks::Tasks, uptime::Uptime};
 use larkspur_archive::{Archive, Chunk, Fault, Head, Object};
@@ -39,8 +36,8 @@ use tokio::{
 use self::{scrub::Item, supply::Unsupplied};
 use crate::{config::Upstream, error::Error, shared::Shared};
 
-/// After a failure it waits one poll interval, and twice as long after each further one, up to this.
-const LONGEST_PAUSE: Duration = Duration::from_secs(30);
+/// After a failure it waits one poll interval, and twice as long after each further one, up to this many.
+const LONGEST_PAUSE_POLLS: u32 = 30;
 
 /// An archive, and how far the follower has got with it.
 pub struct Archiving {
@@ -263,7 +260,7 @@ impl Archiver {
                 _ = self.shared.compare(rival.into()).await;
             }
             sleep(pause).await;
-            pause = LONGEST_PAUSE.min(pause * 2);
+            pause = (self.shared.config.poll_interval * LONGEST_PAUSE_POLLS).min(pause * 2);
         }
     }
 

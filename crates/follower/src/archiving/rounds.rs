@@ -1,6 +1,6 @@
 //! Writing the ledger's rounds (X5).
 
-use std::convert::Infallible;
+use std::{convert::Infallible, time::Duration};
 
 use futures::StreamExt;
 use larkspur_archive::{Chunk, Error, Fault, Object};
@@ -8,7 +8,10 @@ use larkspur_chain::Checkpoint;
 use larkspur_proof::{Height, Inbox, Round, RoundHeader, merkle::History};
 use tokio::time::timeout;
 
-use super::{Archiver, Failure, Item, LONGEST_PAUSE};
+use super::{Archiver, Failure, Item};
+
+/// A round that the ledger does not supply is reported this often.
+const REPORT_INTERVAL: Duration = Duration::from_secs(30);
 
 impl Archiver {
     pub(super) async fn write_rounds(&self, in_head: Round) -> Infallible {
@@ -139,7 +142,7 @@ impl Archiver {
     async fn inbox(&self, round: Round) -> Inbox {
         let mut rounds = self.shared.ledger.rounds(round);
         loop {
-            match timeout(LONGEST_PAUSE, rounds.next()).await {
+            match timeout(REPORT_INTERVAL, rounds.next()).await {
                 Ok(inbox) => return inbox.expect("the stream never ends"),
                 Err(_) => self.report(&Failure::NoRound(round)),
             }

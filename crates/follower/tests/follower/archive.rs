@@ -119,6 +119,15 @@ async fn it_archives_batches_and_rounds_and_goes_on_after_a_restart() {
     assert_eq!(stage.metric("archive_failures_total").await, 0);
 }
 
+/// Pauses that went on doubling would take minutes to get there.
+#[tokio::test]
+async fn it_keeps_trying_at_a_steady_pace_while_the_archive_is_down() {
+    let (mut stage, _, store) = archiving().await;
+    store.behave(Behaviour::Down);
+    stage.start();
+    until_metric(&stage, "archive_failures_total", 13).await;
+}
+
 /// A second follower, with no archive, shows when the first would have pruned.
 #[tokio::test]
 async fn it_prunes_nothing_while_the_archive_is_down_forgets_or_keeps_wrong_bytes() {
