@@ -31,7 +31,8 @@ sys.stdin.read()'
 }
 read -ra at <&"${PORTS[0]}"
 
-fingerprint=$("$binary" status --json | field fingerprint)
+# `status` prints this also when it fails because members are stalled for a moment.
+fingerprint=$({ "$binary" status --json || true; } | field fingerprint)
 changes=("${@:2}")
 for n in 0 1 2 3; do
   "$binary" setup member --dir "new-$n" --name "new-$n" --peer-address "${at[n]}" --url "http://${at[n + 4]}"

@@ -1,20 +1,26 @@
 //! Signing a plan, on the machine of one's own member.
 
-use std::path::PathBuf;
+use std::{path::PathBuf, time::Duration};
 
 use anyhow::anyhow;
+use larkspur_client::Code;
 use larkspur_member::{
     check_staged,
     operator::{self, SignError},
     protocol,
 };
 use larkspur_proof::{Digest, PlanError, codec::Codec};
+use tokio::time::{Instant, sleep};
 
 use super::{MemberArgs, invalid, now_ms, read_plan, show::Summary};
 use crate::{
     common::{Exit, Failure, Output, Result},
     user::OutArgs,
 };
+
+const POLL: Duration = Duration::from_millis(500);
+/// A member in standby counts as behind whenever the log has stood still for a few seconds.
+const CATCH_UP_TIME: Duration = Duration::from_secs(30);
 
 /// Step 3, for every operator: sign a plan with your member's keys
 ///
@@ -60,8 +66,18 @@ pub async fn run(args: Args, output: Output) -> Result {
     if config.next_binary.is_some() && next.file().protocol > Some(protocol()) {
         check_staged(&config, Some(&args.member.config), &next).map_err(not_ready)?;
     }
-    let signed = operator::sign((&config, &keys), &known, plan, args.give_up_seat).await;
-    let signed = signed.map_err(explain)?;
+    let (deadline, mut has_waited) = (Instant::now() + CATCH_UP_TIME, false);
+    let signed = loop {
+        match operator::sign((&config, &keys), &known, plan.clone(), args.give_up_seat).await {
+            Err(SignError::Member(refusal))
+                if refusal.code == Code::CatchingUp && Instant::now() < deadline => {}
+            signed => break signed.map_err(explain)?,
+        }
+        if !std::mem::replace(&mut has_waited, true) {
+            output.progress("Waiting for your member to catch up.");
+        }
+        sleep(POLL).await;
+    };
     let path = out.write(None, "lkpl", &signed.to_bytes())?;
     let summary = Summary::of(&signed, known.newest())?;
     let next = format!("Signed. Send {} to whoever submits the plan.", path.display());

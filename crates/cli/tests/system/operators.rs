@@ -17,6 +17,7 @@ use larkspur_proof::{Height, MemberId, Plan, codec::Codec};
 use rustix::process::{Signal, kill_process};
 use serde_json::Value;
 use tokio::{
+    io::{AsyncBufReadExt, BufReader},
     net::TcpSocket,
     process::{Child, Command},
 };
@@ -668,6 +669,27 @@ async fn a_spare_that_is_short_of_disk_says_so_and_accepts_no_plan() {
     let dir = stage.cluster.layout().dir();
     let digest = plan(dir, "--add spare/entry.json").await;
     assert_refused(dir, &signing("spare", &digest), 4, "min_free_disk_mib").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_joiner_signs_though_the_log_stands_still_for_a_moment() {
+    let mut stage = Stage::start(committee_of(4)).await;
+    let joiner = Joiner::set_up(&stage, "joiner").await;
+    let _process = joiner.start();
+    until_readyz_says(&joiner.config, "standby").await;
+    let digest = plan(&joiner.dir, "--add joiner/entry.json").await;
+    stage.hit_all(Action::Pause).await;
+    let readyz = async || http_get(joiner.config.admin_listen, "/readyz").await.unwrap_or_default();
+    until("it counts as behind", async || readyz().await.contains("catching_up")).await;
+
+    let mut command = Command::new(BINARY);
+    command.args(signing("joiner", &digest).split(' ')).current_dir(&joiner.dir);
+    command.stdout(Stdio::null()).stderr(Stdio::piped()).kill_on_drop(true);
+    let mut process = command.spawn().unwrap();
+    let mut lines = BufReader::new(process.stderr.take().unwrap()).lines();
+    assert_eq!(lines.next_line().await.unwrap().unwrap(), "Waiting for your member to catch up.");
+    stage.hit_all(Action::Resume).await;
+    assert!(process.wait().await.unwrap().success(), "{:?}", lines.next_line().await);
 }
 
 /// Three joiners that have signed a plan to replace three founders.
