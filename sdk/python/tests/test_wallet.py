@@ -584,6 +584,16 @@ async def test_known_issue_without_its_note_a_wallet_misses_a_snapshot(it, monke
     assert await it.wallet.cancel("k") != Cancelled(), "it was paid"
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.RaisesExc(AssertionError, match="it was paid"))
+async def test_known_issue_a_second_restore_brings_back_a_cancellation(it):
+    newer = Path(shutil.copytree(it.dir, f"{it.dir}-copy"))
+    # Only the newer backup has the cancellation, and the older one has paid since.
+    (newer / "6b.0.lktx").write_bytes(b"cancelled\n")
+    assert isinstance(await outcome(it.wallet.pay, "k", b"1"), Paid)
+    await shorten_search(it.client, newer)
+    assert isinstance(await outcome(Wallet(it.client, KEY, newer).cancel, "k"), Paid), "it was paid"
+
+
 async def test_damage_to_what_a_search_has_found_is_an_error(it):
     dir = Path(shutil.copytree(it.dir, f"{it.dir}-copy"))
     assert isinstance(await outcome(it.wallet.pay, "k", b"1"), Paid)
