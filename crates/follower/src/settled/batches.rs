@@ -73,6 +73,9 @@ impl Settled {
         sought: T,
         span: fn(&Header) -> Range<T>,
     ) -> Result<Height, Refusal> {
+        if self.archives.is_empty() {
+            return Err(Code::Pruned.into());
+        }
         let claims = |height| async move {
             let read = |archive: Archive| async move { archive.header(Height(height)).await };
             Ok(span(&self.archives.read(read).await?.header).end > sought)

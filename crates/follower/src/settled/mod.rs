@@ -10,6 +10,7 @@
 
 mod api;
 mod batches;
+mod earlier;
 mod feeds;
 mod freshness;
 mod keeper;

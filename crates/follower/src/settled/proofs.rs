@@ -56,16 +56,12 @@ impl Settled {
         };
         let indexed = self.shared.log.read(connection, find).await?;
         let is_indexed = indexed.is_some();
-        if let Some((index, batch)) = indexed {
-            let batch = match batch {
-                Some(batch) => batch,
-                None => {
-                    let height = self
-                        .first_archived(newest, index, |it| it.first_index..it.end_index())
-                        .await?;
-                    self.batch(connection, height, newest).await?
-                }
-            };
+        if let Some((index, batch)) = indexed
+            && let Some(batch) = match batch {
+                Some(batch) => Some(batch),
+                None => self.pruned_with_index(connection, index, newest).await?,
+            }
+        {
             let entry = index.checked_sub(batch.header().first_index).ok_or(Code::Internal)?;
             let found = batch.entries.transactions().get(entry as usize).ok_or(Code::Internal)?;
             // The index compares only a part of the id, and a client may have invented this one.
@@ -82,6 +78,24 @@ impl Settled {
             return Err(Refusal::new(Code::Pruned, why));
         }
         Ok(forced)
+    }
+
+    /// The batch with entry number `index`, which the log has pruned. `None` if `newest` does not settle
+    /// it, as the log may be far ahead of the rounds.
+    async fn pruned_with_index(
+        &self,
+        connection: &Connection,
+        index: u64,
+        newest: &RoundHeader,
+    ) -> Result<Option<Batch>, Refusal> {
+        if newest.settled_height == Height(0) {
+            return Ok(None);
+        }
+        let height =
+            self.first_archived(newest, index, |it| it.first_index..it.end_index()).await?;
+        let batch = self.batch(connection, height, newest).await?;
+        let is_later = height == newest.settled_height && index >= batch.header().end_index();
+        Ok((!is_later).then_some(batch))
     }
 
     /// The index has every id of the log that expires at this time or later. It answers only for the

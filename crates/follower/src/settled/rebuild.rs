@@ -21,7 +21,7 @@ use crate::{error::Error, shared::Shared};
 const TIMEOUT: Duration = Duration::from_secs(10);
 
 pub struct Rebuilder {
-    shared: Arc<Shared>,
+    pub(super) shared: Arc<Shared>,
     /// Clients cause one call to the ledger at a time.
     turn: Mutex<()>,
     /// The rounds up to this one settle nothing that the log has.

@@ -9,6 +9,7 @@ use larkspur_proof::{Height, Round, RoundHeader, merkle::Suffix};
 use parking_lot::Mutex;
 
 use super::{
+    earlier::listing_from,
     first_where,
     rebuild::Rebuilder,
     search::{Found, first_among, first_around_gaps, gave_up},
@@ -145,6 +146,9 @@ impl Rounds {
             }
             Some(long) if long.inbox == own.round.inbox && long.before.count() < height.0 => {
                 self.list_digests(long, height).await
+            }
+            None if let Some(Rebuilder { shared, .. }) = &self.rebuilder => {
+                self.cache(listing_from(shared, &self.archives, &own.round, height).await?).await
             }
             _ => Ok(own),
         }

@@ -17,6 +17,7 @@ mod mounts;
 mod readers;
 mod senders;
 mod settled;
+mod settled_history;
 mod silent_calls;
 mod sources;
 mod stage;

@@ -25,7 +25,7 @@ async fn until_round(client: &Client, holds: impl Fn(&RoundHeader) -> bool) -> R
     eventually("the follower shows the round", shown).await
 }
 
-async fn until_shown(client: &Client, height: Height) -> RoundHeader {
+pub async fn until_shown(client: &Client, height: Height) -> RoundHeader {
     until_round(client, |round| round.settled_height >= height).await
 }
 
@@ -37,7 +37,7 @@ fn all_held(batches: &[Batch]) -> Vec<Preconfirmation> {
 }
 
 /// Every proof comes in bulk, and the same one by its position.
-async fn assert_proves(client: &Client, held: &[Preconfirmation]) {
+pub async fn assert_proves(client: &Client, held: &[Preconfirmation]) {
     let proofs = client.settle(held).await.unwrap();
     assert_eq!(proofs.len(), held.len());
     for (held, proof) in held.iter().zip(proofs) {
