@@ -21,6 +21,23 @@ const MAX_MARKER_BYTES: u64 = 1 << 10;
 /// Stands for the marker of an archive that has none. A write that races with an unmount leaves one too.
 const UNMARKED: &[u8] = b"unmarked";
 
+/// What `mounted` says: a name, and perhaps a round. The writer gives the ledger's newest as it
+/// begins. An archive without a marker has that of its `head`.
+fn parse(marker: &[u8]) -> (&[u8], Option<u64>) {
+    let mut words = marker.splitn(2, |&byte| byte == b' ');
+    let name = words.next().unwrap_or_default();
+    (name, words.next().and_then(|it| str::from_utf8(it).ok()?.parse().ok()))
+}
+
+/// Whether a node that has accepted `known` may go on with `found`. What lies under a mount point was
+/// begun while the true archive was away, and so is the later of the two.
+fn may_replace(found: &[u8], known: &[u8]) -> bool {
+    let ((name, begun), (known_name, known_round)) = (parse(found), parse(known));
+    let is_earlier = begun.zip(known_round).is_some_and(|(begun, known)| begun < known);
+    let is_upgraded = known_name == UNMARKED && name.starts_with(Archive::UPGRADED.as_bytes());
+    found.is_empty() || name == known_name || is_earlier || is_upgraded
+}
+
 /// The marker of the archive that a node last accepted in one place.
 #[derive(Debug)]
 pub(crate) struct Identity {
@@ -29,6 +46,9 @@ pub(crate) struct Identity {
 }
 
 impl Archive {
+    /// How the id begins that a writer gives to an archive which it finds without a marker.
+    pub const UPGRADED: &str = "upgraded-";
+
     /// For a node that lets batches go by it, and has the directories `own`. If `location` is a
     /// directory, the node notes there which archive that holds.
     #[must_use]
@@ -48,22 +68,31 @@ impl Archive {
     }
 
     /// Fails if a writer has begun this archive where the node has seen another. Otherwise it returns
-    /// the marker, which is empty unless a writer began the archive without its operator's word.
+    /// the marker, which is empty if it is the operator's word.
     pub(crate) async fn check_identity(&self) -> Result<Vec<u8>, Error> {
         let Some(identity) = &self.identity else { return Ok(Vec::new()) };
         let marker = self.marker().await?;
         let mut accepted = identity.accepted.lock().await;
-        if accepted.as_ref() == Some(&marker) {
+        if accepted.as_ref().is_some_and(|it| parse(it).0 == parse(&marker).0) {
             return Ok(marker);
         }
         let known = if accepted.is_some() { accepted.clone() } else { identity.note.read().await };
-        if !marker.is_empty() && known.is_some_and(|it| it != marker) {
+        if known.as_ref().is_some_and(|it| !may_replace(&marker, it)) {
             return Err(refusal(
                 "a follower has begun anew where another archive was. Mount that one's volume, or \
-                 if it is lost for good, give the new one an empty file `mounted`",
+                 if this is the archive to keep, give it an empty file `mounted`",
             ));
         }
-        identity.note.write(accepted.insert(marker.clone()).clone()).await;
+        let noted = match known {
+            _ if marker != UNMARKED => marker.clone(),
+            Some(known) => known,
+            // It may be a copy that has yet to get its marker, whose round is before that of its head.
+            None => match self.head().await {
+                Ok(head) => [UNMARKED, format!(" {}", head.round.0).as_bytes()].concat(),
+                Err(_) => return Ok(marker),
+            },
+        };
+        identity.note.write(accepted.insert(noted).clone()).await;
         Ok(marker)
     }
 
@@ -89,7 +118,8 @@ impl Archives {
 }
 
 async fn until_noted(archive: &Archive) {
-    while archive.check_identity().await.is_err() {
+    let Some(identity) = &archive.identity else { return };
+    while archive.check_identity().await.is_err() || identity.accepted.lock().await.is_none() {
         sleep(PAUSE).await;
     }
 }

@@ -3,20 +3,23 @@
 use std::{
     fs,
     hash::{BuildHasher, RandomState},
-    io::ErrorKind,
+    io::{self, ErrorKind},
     path,
     path::Path,
+    time::Duration,
 };
 
 use larkspur_archive::{Archive, Chunk, Object};
 use larkspur_proof::Height;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::{Archiver, Failure, supply};
 use crate::{error::Error, files, shared::Shared};
 
-/// A file in the follower's own directory, with the path of the marker that it has made.
+/// A file in the follower's own directory, with the path of the marker that it has made, if any.
 const RECORD: &str = "archive-marker";
+/// A new archive waits no longer for its date, as it may be what the ledger is to be restored from.
+const LEDGER_TIMEOUT: Duration = Duration::from_secs(3);
 
 impl Archiver {
     /// Fails unless the archive's directory is in its place. An empty one is taken for a new archive
@@ -26,23 +29,37 @@ impl Archiver {
         let Some(directory) = &self.shared.config.archive_directory else { return Ok(()) };
         // A mount that hangs then takes only one of the runtime's threads.
         let _turn = self.checking_volume.lock().await;
-        let is_archive = |may_be_empty| {
+        let is_archive = |new_marker: Option<String>| {
             let (directory, had_log) = (directory.clone(), self.archiving.had_log);
             let mark =
-                move |it: &Shared| Ok(mark(&directory, &it.config.data, had_log, may_be_empty));
+                move |it: &Shared| Ok(mark(&directory, &it.config.data, had_log, new_marker));
             self.shared.off_thread(mark)
         };
-        let mut may_be_empty = false;
-        while !is_archive(may_be_empty).await?? {
+        let mut new_marker = None;
+        while !is_archive(new_marker.take()).await?? {
             let is_new =
                 if self.archiving.had_log { Some(false) } else { self.has_first_batch().await };
             match is_new {
-                Some(true) => may_be_empty = true,
+                Some(true) => new_marker = Some(self.new_marker().await),
                 Some(false) => return Err(Failure::Unmounted(directory.join(Archive::MARKER))),
                 None => sleep(self.shared.config.poll_interval).await,
             }
         }
         Ok(())
+    }
+
+    /// A random id, and the ledger's newest round if that is known. By those, nodes tell this archive
+    /// from one that was here before (X15). A round that is too low could pass it off as the earlier.
+    async fn new_marker(&self) -> String {
+        let (id, ledger) = (random_id(), &self.shared.ledger);
+        let newest = async {
+            ledger.is_current().await.ok()?.then_some(())?;
+            Some(ledger.newest_round().await.ok()?.map_or(0, |it| it.header.round.0))
+        };
+        match timeout(LEDGER_TIMEOUT, newest).await {
+            Ok(Some(round)) => format!("{id} {round}\n"),
+            _ => format!("{id}\n"),
+        }
     }
 
     /// `None` while the log may not have begun.
@@ -64,8 +81,13 @@ impl Archiver {
 }
 
 /// Marks the directory on first use, and from then on fails if the marker is gone. Returns false if it
-/// leaves an empty place unmarked. It blocks.
-fn mark(directory: &Path, data: &Path, had_log: bool, may_be_empty: bool) -> Result<bool, Failure> {
+/// leaves an empty place unmarked, for want of a `new_marker`. It blocks.
+fn mark(
+    directory: &Path,
+    data: &Path,
+    had_log: bool,
+    new_marker: Option<String>,
+) -> Result<bool, Failure> {
     let failed = |error| Error::File(directory.into(), error);
     let (marker, record) =
         (path::absolute(directory.join(Archive::MARKER)).map_err(failed)?, data.join(RECORD));
@@ -75,22 +97,36 @@ fn mark(directory: &Path, data: &Path, had_log: bool, may_be_empty: bool) -> Res
         Ok(recorded) if recorded == name && is_marked => Ok(true),
         Ok(recorded) if recorded == name => Err(Failure::Unmounted(marker)),
         Err(error) if error.kind() != ErrorKind::NotFound => Err(Error::File(record, error).into()),
-        _ => {
-            // Release 0.2.0 made no marker. But a write that raced with an unmount may have left a
-            // later chunk here, and only a follower that has its log knows that it made no marker.
-            let sign =
-                if had_log { "headers".into() } else { Object::Headers(Chunk(0)).to_string() };
-            let is_old = is_marked || directory.join(sign).try_exists().map_err(failed)?;
-            if !is_old && !may_be_empty {
-                return Ok(false);
-            }
+        recorded => {
             if !is_marked {
-                // By this id, nodes that have seen another archive here know that it is not that (X15).
-                let id = format!("{:016x}\n", RandomState::new().hash_one(name));
-                files::write(directory, Archive::MARKER, if is_old { b"" } else { id.as_bytes() })?;
+                let may_be_upgraded = had_log && recorded.is_err();
+                let old_marker = old_marker(directory, may_be_upgraded).map_err(failed)?;
+                let Some(contents) = old_marker.or(new_marker) else {
+                    if !had_log && recorded.is_err() {
+                        // Or its next start would take its log for one of release 0.2.0.
+                        files::write(data, RECORD, b"")?;
+                    }
+                    return Ok(false);
+                };
+                files::write(directory, Archive::MARKER, contents.as_bytes())?;
             }
             files::write(data, RECORD, name)?;
             Ok(true)
         }
     }
+}
+
+/// The marker for an archive of release 0.2.0, which made none, if the directory seems to hold one. It
+/// may hold only what a write left as it raced with an unmount, so the marker is never the operator's
+/// word, and only a follower that is upgraded with its log goes by a later chunk.
+fn old_marker(directory: &Path, may_be_upgraded: bool) -> io::Result<Option<String>> {
+    let has = |name: String| directory.join(name).try_exists();
+    let has_first_chunk = has(Object::Headers(Chunk(0)).to_string())?;
+    let date = if has_first_chunk && has(Object::Head.to_string())? { " 0" } else { "" };
+    let is_old = has_first_chunk || (may_be_upgraded && has("headers".into())?);
+    Ok(is_old.then(|| format!("{}{}{date}\n", Archive::UPGRADED, random_id())))
+}
+
+fn random_id() -> String {
+    format!("{:016x}", RandomState::new().hash_one(()))
 }

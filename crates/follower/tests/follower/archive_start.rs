@@ -6,11 +6,12 @@ use std::{
 };
 
 use larkspur_archive::{Access, Archive, Chunk, Location, Object, fixtures::FaultyStore};
-use larkspur_follower::Role;
+use larkspur_follower::{Begin, Role};
 use larkspur_proof::{ClosingProof, Height};
 
 use crate::{
     archive::{archive, archiving, fill, grow, until_metric, until_whole},
+    archive_losses::damage_at_the_ledger,
     member::Script,
     stage::{Chain, Stage, eventually},
 };
@@ -175,4 +176,51 @@ async fn a_wiped_follower_finds_its_start_in_an_archive_that_is_mounted_late() {
     fs::rename(volume, path).unwrap();
     stage.until_height(Height(100)).await;
     assert_eq!(stage.status().await["oldest_height"], 33);
+}
+
+#[tokio::test]
+async fn a_follower_dates_a_new_archive_by_the_ledgers_newest_round() {
+    let ((mut stage, mut chain, _), volume) = (keeping().await, tempfile::tempdir().unwrap());
+    stage.config.archive_directory = Some(volume.path().into());
+    stage.settle(grow(&mut chain, 32)).await;
+    let newest = async |stage: &Stage| {
+        stage.ledger.status().await.unwrap().final_round.unwrap().header.round.0
+    };
+    let before = newest(&stage).await;
+    stage.serve(0..4, &chain);
+    stage.start();
+    until_whole(&stage, 32).await;
+    let marker = fs::read_to_string(volume.path().join("mounted")).unwrap();
+    let round = marker.trim().split_once(' ').expect("it has no date").1.parse().unwrap();
+    assert!((before..=newest(&stage).await).contains(&round));
+}
+
+#[tokio::test]
+async fn a_stray_chunk_never_becomes_the_operators_word() {
+    let ((mut stage, mut chain, _), volume) = (keeping().await, tempfile::tempdir().unwrap());
+    stage.config.archive_directory = Some(volume.path().into());
+    stage.config.begin = Begin::Settled;
+    let stray = volume.path().join(Object::Headers(Chunk(1)).to_string());
+    fs::create_dir_all(stray.parent().unwrap()).and_then(|()| fs::write(stray, "")).unwrap();
+    let marker = volume.path().join("mounted");
+    let has_tried = async |stage: &Stage| {
+        (marker.exists() || stage.metric("archive_failures_total").await > 0).then_some(())
+    };
+    // Nobody has the first batch.
+    stage.settle(grow(&mut chain, 70)).await;
+    damage_at_the_ledger(&stage, chain.batches[0].entries.transactions()[0].bytes());
+    stage.script(0..4, Script { chain: chain.batches, pruned: 32, ..Script::default() });
+    for start in 0..2 {
+        stage.start();
+        stage.until_height(Height(70)).await;
+        eventually("it looks at the directory", async || has_tried(&stage).await).await;
+        assert!(!marker.exists(), "start {start} takes a stray chunk for an archive");
+    }
+
+    // Now it cannot be told from a follower of 0.2.0.
+    stage.stop();
+    _ = fs::remove_file(stage.watcher_file("archive-marker"));
+    stage.start();
+    let written = eventually("a marker", async || fs::read_to_string(&marker).ok()).await;
+    assert!(written.starts_with("upgraded-") && !written.contains(' '), "{written:?}");
 }
