@@ -29,7 +29,7 @@ pub struct Archives {
 impl FromIterator<Archive> for Archives {
     fn from_iter<T: IntoIterator<Item = Archive>>(archives: T) -> Self {
         Self {
-            all: Arc::from_iter(archives),
+            all: Archive::sharing_headers(&Vec::from_iter(archives)).into(),
             turns: Semaphore::new(READS_AT_ONCE).into(),
             fetcher: Fetcher::default(),
         }

@@ -11,7 +11,7 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-use crate::{Archive, Archives, Chunk, read::CHUNKS_AHEAD};
+use crate::{Archive, Archives, Chunk, pruning::SECOND_LOOK, read::CHUNKS_AHEAD};
 
 /// How many chunks are checked at once, without their data.
 const CHECKS_AT_ONCE: usize = 32;
@@ -170,8 +170,10 @@ impl Custody {
                 sleep(PAUSE).await;
             }
         };
-        let chunks = stream::iter(Chunk::of(first).0..=Chunk::of(last).0).map(Chunk);
-        chunks.for_each_concurrent(CHUNKS_AHEAD, wait).await;
+        let chunks = || stream::iter(Chunk::of(first).0..=Chunk::of(last).0).map(Chunk);
+        chunks().for_each_concurrent(CHUNKS_AHEAD, wait).await;
+        sleep(SECOND_LOOK).await;
+        chunks().for_each_concurrent(CHUNKS_AHEAD, wait).await;
     }
 
     /// The test by which members prune (X10), from `from` to the end of its chunk.

@@ -45,6 +45,8 @@ pub struct Archive {
     committees: Arc<RwLock<Committees>>,
     repairs: Arc<AtomicU64>,
     identity: Option<Arc<identity::Identity>>,
+    /// Other archives, whose `headers/` let it give batches where it has lost its own.
+    others: Arc<[Archive]>,
 }
 
 impl Archive {
@@ -52,7 +54,18 @@ impl Archive {
     pub fn new(store: Arc<dyn ObjectStore>, committees: impl Into<Committees>) -> Self {
         let given = committees.into();
         let committees = Arc::new(RwLock::new(given.clone()));
-        Self { store, given: Arc::new(given), committees, repairs: Arc::default(), identity: None }
+        let (repairs, identity, others) = Default::default();
+        Self { store, given: Arc::new(given), committees, repairs, identity, others }
+    }
+
+    /// Each of `archives`, such that [`Self::batches`] takes the headers that it has lost from the rest.
+    pub fn sharing_headers(archives: &[Self]) -> Vec<Self> {
+        let but = |own| archives.iter().enumerate().filter(move |it| it.0 != own);
+        let share = |(number, archive): (usize, &Self)| Self {
+            others: but(number).map(|(_, other)| other.clone()).collect(),
+            ..archive.clone()
+        };
+        archives.iter().enumerate().map(share).collect()
     }
 
     /// The committee of `epoch`, or the nearest that is known.

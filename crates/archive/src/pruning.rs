@@ -1,10 +1,15 @@
 //! When a node may prune: what it no longer needs, once its archives have that (X4, X10).
 
-use std::{collections::BTreeSet, convert::Infallible, path::Path, time::Duration};
+use std::{
+    collections::BTreeSet, convert::Infallible, path::Path, pin::pin, sync::Arc, time::Duration,
+};
 
-use futures::{StreamExt, future::ready, stream, stream::FuturesUnordered};
+use futures::{FutureExt, StreamExt, future::ready, stream, stream::FuturesUnordered};
 use larkspur_proof::{Committees, Header, Height};
-use tokio::{sync::watch, time::sleep};
+use tokio::{
+    sync::{Semaphore, watch},
+    time::sleep,
+};
 
 use crate::{
     Archive, Archives, Chunk, Error, Fault, Object,
@@ -16,8 +21,10 @@ use crate::{
 
 /// After a chunk has not been found, the pause doubles from the first of these to the second.
 const PAUSES: [Duration; 2] = [Duration::from_millis(250), Duration::from_secs(15)];
-/// A chunk that was missed must be found twice, this far apart.
-const SECOND_LOOK: Duration = Duration::from_secs(1);
+/// A store may show a chunk for a moment and then lose it. So it must be found twice, this far apart.
+pub(crate) const SECOND_LOOK: Duration = Duration::from_secs(1);
+/// How many chunks may wait for their second look. In each [`SECOND_LOOK`], no more are confirmed.
+const CHUNKS_BETWEEN_LOOKS: usize = 64;
 
 /// The batches that a node has no more use for: those that meet all of these.
 #[derive(Clone, Copy, Default)]
@@ -113,8 +120,8 @@ impl PruningGate {
         });
     }
 
-    /// Confirms each chunk from that of `oldest` on, once it is due and `copies` archives have it.
-    /// That is as late as can be, because a store may forget what it once showed.
+    /// Confirms each chunk from that of `oldest` on, once it is due and `copies` archives have it at two
+    /// looks in a row. That is as late as can be, because a store may forget what it once showed.
     pub async fn run<F: Future<Output = Option<Header>>>(
         &self,
         (archives, copies): (&Archives, usize),
@@ -123,21 +130,26 @@ impl PruningGate {
         reads_whole: impl Fn(Chunk) -> bool,
     ) -> Infallible {
         let (own_header, reads_whole) = (&own_header, &reads_whole);
-        let find = |chunk: Chunk| async move {
+        // Only the first few chunks that have yet to be found are looked for, and only a few are in memory.
+        let [searches, reads] = &[(); 2].map(|()| Arc::new(Semaphore::new(CHUNKS_AHEAD)));
+        let take_turn =
+            |chunk| searches.clone().acquire_owned().map(move |it| (Chunk(chunk), it.ok()));
+        let find = |(chunk, mut search): (Chunk, Option<_>)| async move {
             let is_settled = |state: &State| chunk.last() <= state.unneeded.settled;
             _ = self.state.subscribe().wait_for(is_settled).await;
-            let (mut pause, mut has_missed) = (PAUSES[0], false);
+            let (mut pause, mut was_found) = (PAUSES[0], false);
             loop {
                 if let Some(last) = own_header(chunk.last()).await {
                     self.until_due(&last).await;
+                    let _read = reads.acquire().await;
                     if !archives.have(copies, (oldest, &last), reads_whole(chunk)).await {
-                        has_missed = true;
+                        was_found = false;
                         self.update(|state| _ = state.missed.insert(last.height));
-                    } else if std::mem::take(&mut has_missed) {
-                        // A store that has lost it once may show it for a moment, and lose it again.
-                        pause = SECOND_LOOK;
-                    } else {
+                    } else if std::mem::replace(&mut was_found, true) {
                         return last;
+                    } else {
+                        drop(search.take());
+                        pause = SECOND_LOOK;
                     }
                 }
                 sleep(pause).await;
@@ -145,8 +157,8 @@ impl PruningGate {
             }
         };
         let confirm = async {
-            let chunks = stream::iter(self.first_unconfirmed(oldest).await.0..).map(Chunk);
-            let mut found = chunks.map(find).buffered(CHUNKS_AHEAD);
+            let chunks = stream::iter(self.first_unconfirmed(oldest).await.0..).then(take_turn);
+            let mut found = pin!(chunks.map(find).buffered(CHUNKS_BETWEEN_LOOKS));
             loop {
                 let last = found.next().await.expect("the chunks never end");
                 self.note.write(last.height.0.to_be_bytes().into()).await;
@@ -228,7 +240,7 @@ impl Archive {
             self.verified_chunk(chunk).await?;
         } else if reads_data {
             self.verified_rows(chunk).await?;
-            let batches = self.clone().read_rows(chunk, first..rows.len()).await?;
+            let batches = self.read_bodies(chunk, rows.clone(), first..rows.len()).await?;
             batches.into_iter().try_for_each(|batch| batch.map(drop))?;
         }
         Ok(rows.split_off(first))

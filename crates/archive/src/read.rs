@@ -3,7 +3,12 @@
 use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, future::try_join_all, stream, stream::BoxStream};
+use futures::{
+    StreamExt, TryStreamExt,
+    future::try_join_all,
+    stream,
+    stream::{BoxStream, FuturesUnordered},
+};
 use larkspur_api::{Code, Refusal};
 use larkspur_proof::{
     Batch, CertifiedHeader, ClosingProof, Committees, Header, Height, Round, codec::Codec,
@@ -121,14 +126,41 @@ impl Archive {
         Ok(self.rows(chunk).await?.iter().map(|row| row.certified.header.clone()).collect())
     }
 
-    /// It fetches only the selected bodies, so damage to one batch costs no other.
-    pub(crate) async fn read_rows(
+    /// If it has only the chunk's bodies, it takes the headers from another archive (X16).
+    async fn read_rows(
         self,
         chunk: Chunk,
         selected: Range<usize>,
     ) -> Result<Vec<Result<Batch, Error>>, Error> {
-        let (object, rows) = (Object::Batches(chunk), self.rows(chunk).await?);
-        let range = layout::body_range(&rows, selected.clone());
+        let lost = match self.rows(chunk).await {
+            Ok(rows) => return self.read_bodies(chunk, rows, selected).await,
+            Err(error) if error.fault.is_repairable() && !self.others.is_empty() => error,
+            Err(error) => return Err(error),
+        };
+        if !self.has(Object::Batches(chunk)).await? {
+            return Err(lost);
+        }
+        let mut others = FuturesUnordered::from_iter(self.others.iter().map(|it| it.rows(chunk)));
+        while let Some(rows) = others.next().await {
+            let Ok(rows) = rows else { continue };
+            match self.read_bodies(chunk, rows, selected.clone()).await {
+                Ok(batches) if batches.first().is_some_and(Result::is_ok) => return Ok(batches),
+                Err(error) if !error.fault.is_repairable() => return Err(error),
+                // The other may have another side of a fork.
+                _ => {}
+            }
+        }
+        Err(lost)
+    }
+
+    /// It fetches only the selected bodies, so damage to one batch costs no other.
+    pub(crate) async fn read_bodies(
+        &self,
+        chunk: Chunk,
+        rows: Vec<Row>,
+        selected: Range<usize>,
+    ) -> Result<Vec<Result<Batch, Error>>, Error> {
+        let (object, range) = (Object::Batches(chunk), layout::body_range(&rows, selected.clone()));
         let mut bodies = match self.store.get_range(&object.path(), range).await.about(object) {
             Err(Error { fault: Fault::Unavailable(error), .. }) if is_io_error(&error) => {
                 return Err(unreadable(object));

@@ -9,7 +9,7 @@ use std::{
 };
 
 use larkspur_api::{server::Feeds, uptime::Uptime};
-use larkspur_archive::PruningGate;
+use larkspur_archive::{Archive, PruningGate};
 use larkspur_base::{Backend, Base, BaseLedger, Batches, Node, fetch::Fetcher};
 use larkspur_client::{Certificates, Client, Source};
 use larkspur_logserver::log::Log;
@@ -76,13 +76,17 @@ pub struct Shared {
 
 impl Shared {
     pub fn new(
-        config: Config,
+        mut config: Config,
         known: Committees,
         backend: &dyn Backend,
         reader: Reader,
         ids: Ids,
         tip: Header,
     ) -> Result<Self, Error> {
+        if let (Some(own), Some(other)) = (&mut config.archive, &mut config.read_archive) {
+            let shared = Archive::sharing_headers(&[own.clone(), other.clone()]);
+            (*own, *other) = (shared[0].clone(), shared[1].clone());
+        }
         let (committee, data) = (&config.committee, &config.data);
         let (newest, certificates) = (known.newest().clone(), Certificates::new(known.clone()));
         let mut options = larkspur_client::Options {

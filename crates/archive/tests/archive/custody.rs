@@ -1,6 +1,6 @@
 //! How long a member with an empty log takes to find out what it may skip.
 
-use std::{sync::Arc, time::Duration};
+use std::{pin::pin, sync::Arc, time::Duration};
 
 use larkspur_archive::{Archive, Archives, Chunk, Custody, Object};
 use larkspur_proof::Height;
@@ -8,7 +8,7 @@ use object_store::{
     memory::InMemory,
     throttle::{ThrottleConfig, ThrottledStore},
 };
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use crate::stage::{Chain, Stage};
 
@@ -65,4 +65,22 @@ async fn an_archive_that_hangs_delays_an_empty_log_by_three_seconds() {
     let (custody, began) = (Custody::of_member(&committee, archives, 1), Instant::now());
     assert_eq!(custody.last_kept(async || Some(Height(500))).await, Some(Height(500)));
     assert_eq!(began.elapsed(), Duration::from_secs(3));
+}
+
+/// In simulated time, which stands still while a look is under way.
+#[tokio::test(start_paused = true)]
+async fn a_leaver_is_not_released_by_a_chunk_that_a_store_shows_only_once() {
+    let chain = Chain::of(32);
+    let (stage, committee) = (Stage::with(&chain).await, &chain.fixture.committee);
+    let archives = Archives::from_iter([stage.archive.clone()]);
+    let mut custody = Custody::of_member(committee, archives, 1);
+    let mut kept = pin!(custody.until_kept(committee, Height(1)..=Height(32)));
+    let object = Object::Batches(Chunk(0));
+    let good = stage.store.peek(object).await;
+    let early = timeout(Duration::from_millis(500), &mut kept).await;
+    assert!(early.is_err(), "one good look was enough");
+    stage.store.poke(object, None).await;
+    assert!(timeout(Duration::from_secs(30), &mut kept).await.is_err());
+    stage.store.poke(object, good).await;
+    kept.await;
 }

@@ -39,8 +39,7 @@ async fn a_read_of_what_an_archive_without_a_head_lacks_says_internal() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the two halves are not put together")]
-async fn known_issue_two_archives_that_each_lack_half_of_a_chunk_give_none_of_it() {
+async fn two_archives_that_each_lack_half_of_a_chunk_give_it_together() {
     let chain = Chain::of(32);
     let [first, second] = [Stage::with(&chain).await, Stage::with(&chain).await];
     first.store.poke(Object::Batches(Chunk(0)), None).await;

@@ -1,6 +1,6 @@
 //! What an archive must show before a member or the ledger prunes by it.
 
-use std::fs;
+use std::{fs, path::Path};
 
 use larkspur_archive::{Access, Archive, Archives, Chunk, Location, Object, PruningGate, Unneeded};
 use larkspur_proof::{Height, Round};
@@ -38,7 +38,7 @@ async fn looks_until_confirmed(object: Object, is_intact: &[bool]) -> Option<usi
 #[tokio::test]
 async fn a_chunk_counts_as_archived_only_with_the_rounds_that_it_absorbs() {
     for round in [2, 3].map(Round).map(Object::Round) {
-        assert_eq!(looks_until_confirmed(round, &[true]).await, Some(1));
+        assert_eq!(looks_until_confirmed(round, &[true, true]).await, Some(2));
         assert_eq!(looks_until_confirmed(round, &[false, false]).await, None);
     }
 }
@@ -50,8 +50,7 @@ async fn a_chunk_that_was_missed_counts_only_after_two_good_looks_in_a_row() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "one good look was enough")]
-async fn known_issue_a_chunk_that_a_store_shows_only_once_is_pruned() {
+async fn a_chunk_that_a_store_shows_only_once_is_not_pruned() {
     let looks = looks_until_confirmed(Object::Batches(Chunk(1)), &[true, false]).await;
     assert_eq!(looks, None, "one good look was enough");
 }
@@ -94,17 +93,20 @@ async fn damage_holds_up_only_a_node_that_still_has_the_damaged_batch() {
     }
 }
 
+/// The archive in `place`, as a node opens it whose directory is `own`.
+fn opened(chain: &Chain, own: &Path, place: &Path) -> Stage {
+    let location = Location::Directory(place.into());
+    let store = location.open(Access::Await, |_| None).unwrap();
+    let archive = Archive::new(store, chain.fixture.committee.clone());
+    Stage { archive: archive.remembered_in([own], &location), ..Stage::empty(chain) }
+}
+
 #[tokio::test]
 async fn a_node_accepts_another_archive_in_the_same_directory_only_on_its_operators_word() {
     let chain = Chain::of(32);
     let [own, place] = [(); 2].map(|()| tempfile::tempdir().unwrap());
-    let (location, marker) =
-        (Location::Directory(place.path().into()), place.path().join("mounted"));
-    let restart = || {
-        let store = location.open(Access::Await, |_| None).unwrap();
-        let archive = Archive::new(store, chain.fixture.committee.clone());
-        Stage { archive: archive.remembered_in([own.path()], &location), ..Stage::empty(&chain) }
-    };
+    let marker = place.path().join("mounted");
+    let restart = || opened(&chain, own.path(), place.path());
     chain.write(&restart().archive).await.unwrap();
     for row @ (contents, is_accepted) in [
         (Some("first"), true),
@@ -123,4 +125,48 @@ async fn a_node_accepts_another_archive_in_the_same_directory_only_on_its_operat
     assert!(confirms(&restart(), &chain, 1).await && confirms(&restart(), &chain, 1).await);
     fs::write(&marker, "").unwrap();
     assert!(confirms(&restart(), &chain, 1).await);
+}
+
+/// A new node starts once for each marker. Returns whether it accepted each. The archive's `head` has round 1.
+async fn accepts<const N: usize>(markers: [Option<&str>; N]) -> [bool; N] {
+    let chain = Chain::of(32);
+    let [own, place] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let (restart, marker) =
+        (|| opened(&chain, own.path(), place.path()), place.path().join("mounted"));
+    chain.write(&restart().archive).await.unwrap();
+    let mut accepted = [false; N];
+    for (contents, is_accepted) in markers.into_iter().zip(&mut accepted) {
+        _ = fs::remove_file(&marker);
+        contents.iter().for_each(|it| fs::write(&marker, it).unwrap());
+        *is_accepted = confirms(&restart(), &chain, 1).await;
+    }
+    accepted
+}
+
+#[tokio::test]
+async fn a_node_that_first_saw_an_archive_under_a_mount_point_accepts_the_earlier_one() {
+    let markers = ["hidden 10", "later 11", "level 10", "undated", "true 9", "hidden 10"];
+    assert_eq!(accepts(markers.map(Some)).await, [true, false, false, false, true, false]);
+}
+
+#[tokio::test]
+async fn a_node_that_saw_a_copy_before_its_marker_accepts_the_finished_copy() {
+    let markers = [None, Some("later 1"), Some("copied 0"), None];
+    assert_eq!(accepts(markers).await, [true, false, true, false]);
+}
+
+#[tokio::test]
+async fn a_marker_that_a_writer_adds_by_itself_replaces_only_the_lack_of_one() {
+    let markers = [None, Some("upgraded-true"), Some("upgraded-stray"), None];
+    assert_eq!(accepts(markers).await, [true, true, false, false]);
+    for known in ["true 7", "true", ""] {
+        assert_eq!(accepts([Some(known), Some("upgraded-stray")]).await, [true, false]);
+    }
+    assert_eq!(accepts([Some("hidden 9"), Some("upgraded-true 0")]).await, [true, true]);
+}
+
+#[tokio::test]
+#[should_panic(expected = "it refuses the true archive")]
+async fn known_issue_a_node_that_first_saw_an_undated_archive_refuses_the_true_one() {
+    assert!(accepts([Some("hidden"), Some("true 9")]).await[1], "it refuses the true archive");
 }

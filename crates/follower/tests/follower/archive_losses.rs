@@ -3,14 +3,17 @@
 use std::{fs, os::unix::fs::FileExt, time::Duration};
 
 use futures::StreamExt;
-use larkspur_archive::{Chunk, Object, fixtures::Behaviour};
+use larkspur_archive::{
+    Archive, Chunk, Object,
+    fixtures::{Behaviour, FaultyStore},
+};
 use larkspur_client::{Code, Key};
 use larkspur_follower::{Begin, Role};
 use larkspur_proof::{Height, Round};
 
 use crate::{
     archive::{
-        archive, archiving, grow, grow_large, settle_and_absorb, until_metric, until_pruned,
+        archive, archiving, fill, grow, grow_large, settle_and_absorb, until_metric, until_pruned,
         until_whole,
     },
     archive_recovery::{add_chunk, wipe},
@@ -196,4 +199,22 @@ async fn a_round_that_was_written_without_lost_headers_is_completed_once_they_ar
     let is_done = async || (stage.metric("archive_unrepaired").await == 0).then_some(());
     eventually("nothing is reported as lost", is_done).await;
     until_whole(&stage, whole).await;
+}
+
+#[tokio::test]
+async fn two_archives_that_each_lack_half_of_a_chunk_repair_each_other() {
+    let halves = [Object::Batches(Chunk(0)), Object::Headers(Chunk(0))];
+    for (ours, theirs) in [(halves[0], halves[1]), (halves[1], halves[0])] {
+        let ((mut stage, mut chain, store), other) = (archiving().await, FaultyStore::new());
+        let read_archive = Archive::new(other.clone(), stage.committee.clone());
+        for archive in [archive(&stage), &read_archive] {
+            fill(archive, grow(&mut chain, 64)).await;
+        }
+        store.poke(ours, None).await;
+        other.poke(theirs, None).await;
+        stage.script(0..4, Script { chain: chain.batches, pruned: 32, ..Script::default() });
+        (stage.config.role, stage.config.read_archive) = (Role::Follower, Some(read_archive));
+        stage.start();
+        eventually("a repair", async || archive(&stage).verified_chunk(Chunk(0)).await.ok()).await;
+    }
 }

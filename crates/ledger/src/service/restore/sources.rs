@@ -42,6 +42,7 @@ impl Sources {
                 }
             }
         }
+        sources.archives = Archive::sharing_headers(&sources.archives);
         failure.filter(|_| sources.archives.is_empty()).map_or(Ok(sources), Err)
     }
 
