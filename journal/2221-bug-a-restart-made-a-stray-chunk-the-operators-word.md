@@ -7,8 +7,9 @@ Every node then pruned by that directory, and once the volume was back a settled
 
 **Fix.** A follower that finds no archive as it begins its log records that. And the marker for an archive that has none is now an id that begins with `upgraded-`. A node accepts that where it had noted no marker, and not in place of an id or an empty marker.
 It is [dated](2220-bug-a-wiped-member-refused-the-true-archive.md) 0 only if the directory has both `head` and the first chunk, which no single race can leave.
+By reading, the tester found one more empty marker: the one that a writer makes for a bucket could land under a mount point, if the volume went just then. It now says `present`.
 
-**Tests.** `a_stray_chunk_never_becomes_the_operators_word`, `a_marker_that_a_writer_adds_by_itself_replaces_only_the_lack_of_one`.
+**Tests.** `a_stray_chunk_never_becomes_the_operators_word`, `a_marker_that_a_writer_adds_by_itself_replaces_only_the_lack_of_one`, `a_marker_that_races_with_an_unmount_is_not_the_operators_word`.
 
 **Cost.** If a true archive loses its `mounted` and its follower is wiped, nodes may refuse it until the operator empties the new marker.
 

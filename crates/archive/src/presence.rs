@@ -19,10 +19,11 @@ impl Archive {
         }
     }
 
-    /// Makes it [present](Self::is_present).
+    /// Makes it [present](Self::is_present). The marker is not empty, which would be the operator's word
+    /// (X15), as a directory's volume may have been unmounted just now.
     pub async fn mark_present(&self) -> Result<(), Error> {
         if !self.is_present().await? {
-            self.store.put(&Self::MARKER.into(), Default::default()).await.about(Object::Head)?;
+            self.store.put(&Self::MARKER.into(), "present\n".into()).await.about(Object::Head)?;
         }
         Ok(())
     }

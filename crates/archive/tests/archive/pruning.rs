@@ -166,6 +166,14 @@ async fn a_marker_that_a_writer_adds_by_itself_replaces_only_the_lack_of_one() {
 }
 
 #[tokio::test]
+async fn a_marker_that_races_with_an_unmount_is_not_the_operators_word() {
+    let [own, mount_point] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    opened(&Chain::of(0), own.path(), mount_point.path()).archive.mark_present().await.unwrap();
+    let marker = fs::read_to_string(mount_point.path().join("mounted")).unwrap();
+    assert_eq!(accepts([Some("true 7"), Some(&marker)]).await, [true, false]);
+}
+
+#[tokio::test]
 #[should_panic(expected = "it refuses the true archive")]
 async fn known_issue_a_node_that_first_saw_an_undated_archive_refuses_the_true_one() {
     assert!(accepts([Some("hidden"), Some("true 9")]).await[1], "it refuses the true archive");

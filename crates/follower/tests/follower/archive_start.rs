@@ -12,6 +12,7 @@ use larkspur_proof::{ClosingProof, Height};
 use crate::{
     archive::{archive, archiving, fill, grow, until_metric, until_whole},
     archive_losses::damage_at_the_ledger,
+    archive_recovery::wipe,
     member::Script,
     stage::{Chain, Stage, eventually},
 };
@@ -188,10 +189,16 @@ async fn a_follower_dates_a_new_archive_by_the_ledgers_newest_round() {
     };
     let before = newest(&stage).await;
     stage.serve(0..4, &chain);
-    stage.start();
-    until_whole(&stage, 32).await;
-    let marker = fs::read_to_string(volume.path().join("mounted")).unwrap();
-    let round = marker.trim().split_once(' ').expect("it has no date").1.parse().unwrap();
+    let path = volume.path().join("mounted");
+    // A ledger that stalls for seconds rightly leaves a marker without a date.
+    let dated = async || {
+        stage.start();
+        let marker = eventually("a marker", async || fs::read_to_string(&path).ok()).await;
+        wipe(&mut stage);
+        fs::remove_file(&path).unwrap();
+        Some(marker.trim().split_once(' ')?.1.parse().unwrap())
+    };
+    let round = eventually("a marker with a date", dated).await;
     assert!((before..=newest(&stage).await).contains(&round));
 }
 
