@@ -69,9 +69,10 @@ impl Disk {
 
     pub(crate) fn remove_target(&self) -> Result<(), DiskError> {
         let mut contents = self.small_files.lock();
-        contents.remove(FILE_NAME);
+        let names = [unplaced::FILE_NAME, FILE_NAME];
+        contents.retain(|name, _| !names.contains(name));
         for dir in self.dirs.both() {
-            for path in [unplaced::FILE_NAME, FILE_NAME].map(|name| dir.join(name)) {
+            for path in names.map(|name| dir.join(name)) {
                 if path.try_exists().at(&path)? {
                     fs::remove_file(&path).at(&path)?;
                 }

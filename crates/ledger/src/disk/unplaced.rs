@@ -32,6 +32,12 @@ impl Unplaced {
         self.transactions.drain(..self.transactions.len().min(placed as usize));
         &self.transactions
     }
+
+    fn to_file(&self) -> Vec<u8> {
+        let mut bytes = self.to_bytes();
+        bytes.extend(crc32fast::hash(&bytes).to_be_bytes());
+        bytes
+    }
 }
 
 /// Saves the transactions from the end of the round `after`, at `start`, up to `intact`. A restore that is
@@ -49,24 +55,28 @@ pub(super) fn save(
         transactions.push(Transaction::from_bytes(payload)?);
     }
     let kept = load(dirs).filter(|it| it.end >= end);
-    let mut bytes = kept.unwrap_or(Unplaced { after, end, transactions }).to_bytes();
-    bytes.extend(crc32fast::hash(&bytes).to_be_bytes());
+    let bytes = kept.unwrap_or(Unplaced { after, end, transactions }).to_file();
     let paths = dirs.both().map(|dir| dir.join(FILE_NAME));
     paths.iter().try_for_each(|path| durable::replace(path, &bytes).at(path))
 }
 
+/// The intact copy that reaches furthest.
 fn load(dirs: &Directories) -> Option<Unplaced> {
-    dirs.both().iter().find_map(|dir| {
+    let copies = dirs.both().into_iter().filter_map(|dir| {
         let bytes = fs::read(dir.join(FILE_NAME)).ok()?;
         let (contents, checksum) = bytes.split_last_chunk()?;
         let is_intact = crc32fast::hash(contents) == u32::from_be_bytes(*checksum);
         is_intact.then(|| Unplaced::from_bytes(contents.to_vec()).ok())?
-    })
+    });
+    copies.max_by_key(|it| it.end)
 }
 
 impl Disk {
-    /// `None` unless a restore has saved some, and its catch-up has not ended.
-    pub(crate) fn unplaced(&self) -> Option<Unplaced> {
-        load(&self.dirs)
+    /// `None` unless a restore has saved some, and its catch-up has not ended. Until it ends, both
+    /// directories are kept supplied with the file, as nobody else may have these transactions.
+    pub(crate) fn keep_unplaced(&self) -> Result<Option<Unplaced>, DiskError> {
+        let Some(unplaced) = load(&self.dirs) else { return Ok(None) };
+        self.small_files.replace(FILE_NAME, unplaced.to_file())?;
+        Ok(Some(unplaced))
     }
 }

@@ -267,6 +267,38 @@ async fn a_torn_backup_keeps_every_slot_in_its_round_with_or_without_an_archive(
     }
 }
 
+/// The committee is silent, so only `unplaced` has the transaction until the catch-up ends.
+#[tokio::test]
+async fn a_torn_backup_keeps_its_slots_while_both_directories_are_replaced_in_turn() {
+    for is_running in [false, true] {
+        let mut story = Story::of(1).await;
+        story.ledger.stop();
+        let (backup, [forced]) = (Snapshot::of(&story.ledger), story.ledger.transactions());
+        story.ledger.start().unwrap();
+        let receipt = story.ledger.force(&forced).await.unwrap();
+        tear(backup, &mut story.ledger);
+        story.restore(&[]).await.unwrap();
+        story.ledger.start().unwrap();
+        for (dir, copy) in DIRS.into_iter().zip(story.ledger.copies("unplaced")) {
+            if is_running {
+                fs::remove_file(&copy).unwrap();
+                eventually("it is written again", async || copy.exists()).await;
+            } else {
+                story.ledger.stop();
+                fs::remove_dir_all(story.ledger.file(dir)).unwrap();
+                story.ledger.start().unwrap();
+            }
+        }
+        story.ledger.restart();
+        story.assert_catches_up().await;
+        let next = story.ledger.force(&story.ledger.transactions::<1>()[0]).await;
+        assert_eq!(next, Ok(Receipt(at(2, 1))), "it gives a slot twice");
+        assert_eq!(story.ledger.force(&forced).await, Ok(receipt));
+        assert_eq!(story.ledger.metric("missing_copies").await, 0);
+        assert!(story.ledger.copies("unplaced").iter().all(|it| !it.exists()));
+    }
+}
+
 #[tokio::test]
 async fn a_restore_without_an_archive_makes_no_directories_from_nothing() {
     let mut story = Story::of(0).await;

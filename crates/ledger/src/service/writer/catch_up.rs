@@ -112,7 +112,7 @@ impl Writer {
             return Ok(None);
         }
         tracing::error!("the directories are an old copy, and have not caught up yet");
-        self.unplaced = self.disk.unplaced();
+        self.unplaced = self.disk.keep_unplaced()?;
         self.raise_target(target.clone())?;
         self.restore_rounds()?;
         self.sync()?;
