@@ -62,6 +62,7 @@ pub(crate) use self::{
     closing_proofs::saved_committees,
     last_copy::Origin,
     lost_records::{LostRecord, LostRecords},
+    pairing::identity,
     rewind::rewind,
     rounds::Rounds,
     skipping::Skipping,

@@ -16,7 +16,7 @@ use super::{
     label::{Kind, Label, LedgerId},
     last_copy::{LastCopies, Origin, are_others_lost},
     mirror::Mirror,
-    pairing, recovery,
+    noted_on, pairing, recovery,
     repeats::Repeats,
     restore::{self, FoundStore},
     rounds::ROUND_BYTES,
@@ -84,6 +84,7 @@ impl Disk {
         last_copies.may_copy(&headers, shared_headers.end, posted.0 * HEADER_BYTES)?;
 
         target::pass_on(dirs, points, is_new_pair)?;
+        noted_on::pass_on(dirs);
         // First, as the newer commit point would make it look like a record that has left.
         [&rounds.rounds, &rounds.forced].iter().try_for_each(|file| file.cut_disregarded())?;
 

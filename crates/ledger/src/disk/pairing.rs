@@ -53,12 +53,16 @@ pub(super) fn forget(dir: &Path) -> Result<(), DiskError> {
     durable::replace(&dir.join(FILE_NAME), &[]).at(dir)
 }
 
-/// A line for each store: its inode, and its time of birth if the file system has one.
+/// A line that tells a file from its copies: its inode, and its time of birth if the file system has one.
+pub(crate) fn identity(found: &fs::Metadata) -> String {
+    format!("{} {}\n", found.ino(), birth(found).unwrap_or_default().as_nanos())
+}
+
+/// The [`identity`] of each store.
 pub(super) fn describe(dirs: &Directories) -> Result<String, DiskError> {
     let mut lines = Vec::new();
     for path in dirs.both().map(|dir| dir.join(STORE)) {
-        let found = fs::metadata(&path).at(&path)?;
-        lines.push(format!("{} {}\n", found.ino(), birth(&found).unwrap_or_default().as_nanos()));
+        lines.push(identity(&fs::metadata(&path).at(&path)?));
     }
     // The directories may be swapped.
     lines.sort();

@@ -34,6 +34,8 @@ const PERIOD: Duration = Duration::from_millis(100);
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 /// Waits add up across outages of this length, which is twice the longest pause of common supervisors.
 const LONGEST_RESTART: Duration = Duration::from_secs(600);
+/// Noted while the ledger has signed nothing, so that its note does not look like a lost one.
+const FIRST_SLOT: Position = Position { round: Round(1), offset: 0 };
 
 #[derive(Clone, Default)]
 pub(super) struct Note {
@@ -111,7 +113,8 @@ impl Service {
         };
         let (ledger, mut note) = (&self.ledger, file.note());
         let written = ledger.tip.borrow().written;
-        if note.released == Position::default() && ledger.disowned_through == Round(0) {
+        let is_lost = note.released == Position::default() || !file.is_original();
+        if is_lost && ledger.disowned_through == Round(0) {
             self.writer.catch_up_if_note_is_lost()?;
         }
         if ledger.is_rival_note(&file, &note, self.writer.open_slots()) {
@@ -169,7 +172,9 @@ impl Ledger {
             self.note_times(&mut note, &tip, &at_start, &boot);
             // What a catch-up has been shown may be of an abandoned copy, and must not bind the true one.
             if tip.is_shown() {
-                note.released = self.release.allowed().min(tip.written).max(noted);
+                let allowed =
+                    if tip.written == FIRST_SLOT { FIRST_SLOT } else { self.release.allowed() };
+                note.released = allowed.min(tip.written).max(noted);
             }
             let (ledger, released) = (self.clone(), note.released);
             let save = move || match ledger.save_note(&mut file, &mut note, noted) {
@@ -230,6 +235,8 @@ impl Ledger {
             file.sync()?;
         }
         note.last_id = self.id_before(note.released);
-        file.write_note(note).and_then(|()| file.sync())
+        file.write_note(note)?;
+        file.sync()?;
+        file.mark_original()
     }
 }

@@ -204,6 +204,124 @@ async fn copies_whose_note_is_lost_on_the_same_machine_wait_for_a_quorum() {
     }
 }
 
+/// Starts on directories that lack the `second` round, which only a member knows.
+#[cfg(target_os = "linux")]
+async fn assert_waits_for(second: &Inbox, ledger: &mut TestLedger) {
+    for _ in 0..2 {
+        ledger.restart();
+        assert_eq!(ledger.metric("catching_up").await, 1, "it takes old directories for current");
+    }
+    call(ledger, 0, seen(&second.round)).await.unwrap();
+    call_as_a_quorum(ledger).await;
+    assert_eq!(ledger.force(&ledger.transactions::<1>()[0]).await, Ok(Receipt(at(3, 0))));
+}
+
+#[tokio::test]
+#[cfg(target_os = "linux")]
+async fn directories_that_a_move_has_retired_wait_for_a_quorum_if_the_note_is_lost() {
+    for retired in [&DIRS[..1], &DIRS[1..], &DIRS] {
+        let mut ledger = noting();
+        ledger.close().await;
+        for dir in retired {
+            ledger.stop();
+            fs::rename(ledger.file(dir), ledger.file(&format!("old-{dir}"))).unwrap();
+            ledger.start().unwrap();
+        }
+        let second = ledger.close().await;
+        ledger.stop();
+        fs::remove_file(ledger.file("run-note")).unwrap();
+        DIRS.iter().for_each(|dir| fs::remove_dir_all(ledger.file(dir)).unwrap());
+        for dir in retired {
+            fs::rename(ledger.file(&format!("old-{dir}")), ledger.file(dir)).unwrap();
+        }
+        assert_waits_for(&second, &mut ledger).await;
+    }
+}
+
+#[tokio::test]
+#[cfg(target_os = "linux")]
+async fn copies_whose_note_is_lost_go_on_waiting_while_both_are_replaced_in_turn() {
+    let (mut ledger, old, second) = with_an_old_copy().await;
+    fs::remove_file(ledger.file("run-note")).unwrap();
+    old.put_back(&mut ledger);
+    for dir in DIRS {
+        fs::remove_dir_all(ledger.file(dir)).unwrap();
+        ledger.start().unwrap();
+        ledger.stop();
+    }
+    assert_waits_for(&second, &mut ledger).await;
+}
+
+/// A stopped ledger on copies of its directories and of its note, all from before the round that it returns.
+#[cfg(target_os = "linux")]
+async fn with_an_old_note(put_back: &[&str]) -> (TestLedger, Inbox) {
+    let mut ledger = noting();
+    ledger.close().await;
+    ledger.stop();
+    let (old, [note, saved]) =
+        (Snapshot::of(&ledger), ["run-note", "saved"].map(|it| ledger.file(it)));
+    fs::copy(&note, &saved).unwrap();
+    ledger.start().unwrap();
+    let second = ledger.close().await;
+    old.put_back(&mut ledger);
+    let copied = std::process::Command::new("cp").args(put_back).args([saved, note]).status();
+    assert!(copied.unwrap().success());
+    (ledger, second)
+}
+
+#[tokio::test]
+#[cfg(target_os = "linux")]
+async fn a_note_that_is_put_back_with_old_copies_counts_as_lost() {
+    for put_back in ["--remove-destination", "--preserve"] {
+        let (mut ledger, second) = with_an_old_note(&[put_back]).await;
+        assert_waits_for(&second, &mut ledger).await;
+
+        // It is the current note now, so a move needs nobody.
+        ledger.stop();
+        fs::remove_dir_all(ledger.file(DIRS[0])).unwrap();
+        ledger.start().unwrap();
+        assert_eq!(ledger.metric("catching_up").await, 0);
+    }
+}
+
+#[tokio::test]
+#[cfg(target_os = "linux")]
+#[should_panic(expected = "it takes old directories for current")]
+async fn known_issue_an_old_note_that_is_written_over_the_current_one_passes_for_it() {
+    let (mut ledger, second) = with_an_old_note(&[]).await;
+    assert_waits_for(&second, &mut ledger).await;
+}
+
+#[tokio::test]
+async fn a_move_before_the_first_release_needs_nobody() {
+    let mut ledger = noting();
+    let is_noted = || fs::read(ledger.file("run-note")).unwrap().iter().any(|&it| it != 0);
+    eventually("it keeps a note", async || is_noted()).await;
+    ledger.stop();
+    fs::remove_dir_all(ledger.file(DIRS[0])).unwrap();
+    ledger.start().unwrap();
+    assert_eq!(ledger.metric("catching_up").await, 0);
+}
+
+#[tokio::test]
+async fn a_note_may_have_a_second_hard_link_but_no_other_file_is_taken_for_it() {
+    let (mut ledger, old, _) = with_an_old_copy().await;
+    let [note, backup, other] = ["run-note", "backup", "other"].map(|name| ledger.file(name));
+    fs::hard_link(&note, backup).unwrap();
+    ledger.start().unwrap();
+    assert_eq!(ledger.force(&ledger.transactions::<1>()[0]).await, Ok(Receipt(at(3, 0))));
+    old.put_back(&mut ledger);
+    ledger.start().unwrap();
+    assert_eq!(ledger.metric("catching_up").await, 1);
+
+    ledger.stop();
+    fs::remove_file(&note).and_then(|()| fs::write(&other, "kept")).unwrap();
+    fs::hard_link(&other, note).unwrap();
+    let refusal = ledger.open().err().expect("it writes to another file").to_string();
+    assert!(refusal.contains("cannot keep the run note"), "{refusal}");
+    assert_eq!(fs::read(other).unwrap(), b"kept");
+}
+
 #[tokio::test]
 async fn copies_without_a_note_go_on_if_the_operator_says_so_or_the_machine_is_new() {
     for is_new_machine in [false, true] {

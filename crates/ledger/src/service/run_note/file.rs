@@ -1,5 +1,6 @@
 //! The run note's file. It is made of sectors, which a disk writes whole or not at all. The first has the
-//! [`Note`], and the others are a ring of the last rounds. Each is the version, a CRC-32, a length and its contents.
+//! [`Note`], the last has the file's own identity, and the others are a ring of the last rounds. Each is the
+//! version, a CRC-32, a length and its contents.
 
 use std::{
     fs::{self, File, TryLockError},
@@ -18,15 +19,18 @@ use rustix::{
 };
 
 use super::Note;
+use crate::disk::identity;
 
 const VERSION: u8 = 3;
 const SECTOR_BYTES: usize = 512;
 /// Nearly three days of rounds of a minute, in 2 MiB.
 const KEPT_ROUNDS: u64 = 4_096;
+const IDENTITY_SECTOR: u64 = 1 + KEPT_ROUNDS;
 
 pub(in crate::service) struct NoteFile {
     file: File,
     pub(super) path: PathBuf,
+    identity: Bytes,
 }
 
 /// As many of the last of these rounds as a file holds.
@@ -45,7 +49,7 @@ impl NoteFile {
             options.read(true).write(true).create(true).truncate(false).mode(0o600);
             let file = options.custom_flags(OFlags::NOFOLLOW.bits() as i32).open(path)?;
             let found = file.metadata()?;
-            if !found.is_file() || found.uid() != geteuid().as_raw() || found.nlink() != 1 {
+            if !found.is_file() || found.uid() != geteuid().as_raw() {
                 return Err(io::Error::other("it is not a plain file of this user"));
             }
             // A note that cannot be read must not pass for a new one.
@@ -55,9 +59,39 @@ impl NoteFile {
         };
         let file = open().map_err(TryLockError::Error)?;
         file.try_lock()?;
+        Self::of_locked(file, path).map_err(TryLockError::Error)
+    }
+
+    fn of_locked(file: File, path: &Path) -> io::Result<Self> {
+        let found = file.metadata()?;
+        let this = Self { file, path: path.into(), identity: identity(&found).into() };
+        // A backup may link to a note. Another user may have linked any other file here.
+        if found.nlink() > 1 && this.read::<Note>(0).is_none() {
+            return Err(io::Error::other("it has another hard link, and holds no note"));
+        }
+        // A write sets both times alike, and a copy that keeps the time of its source does not. The
+        // next write would hide that.
+        let is_touched = (found.ctime(), found.ctime_nsec()) != (found.mtime(), found.mtime_nsec());
+        if is_touched && this.is_original() {
+            this.write(IDENTITY_SECTOR, &Bytes::new()).and_then(|()| this.sync())?;
+        }
         // So a disk that fills later does not stop the ledger. Not every file system can promise that.
-        _ = fallocate(&file, FallocateFlags::empty(), 0, (1 + KEPT_ROUNDS) * SECTOR_BYTES as u64);
-        Ok(Self { file, path: path.into() })
+        let bytes = (IDENTITY_SECTOR + 1) * SECTOR_BYTES as u64;
+        _ = fallocate(&this.file, FallocateFlags::empty(), 0, bytes);
+        Ok(this)
+    }
+
+    /// Whether the ledger noted its last release in this very file. A copy may be of any age.
+    pub(super) fn is_original(&self) -> bool {
+        self.read(IDENTITY_SECTOR).as_ref() == Some(&self.identity)
+    }
+
+    /// Call it once the note is current, and synced.
+    pub(super) fn mark_original(&self) -> io::Result<()> {
+        if self.is_original() {
+            return Ok(());
+        }
+        self.write(IDENTITY_SECTOR, &self.identity).and_then(|()| self.sync())
     }
 
     fn is_gone(&self) -> bool {
@@ -72,6 +106,9 @@ impl NoteFile {
             let mut rounds = kept_of(Round(0)..note.released.round).filter_map(|it| old.round(it));
             rounds.try_for_each(|it| self.write_round(&it))?;
             self.write_note(&note).and_then(|()| self.sync())?;
+            if old.is_original() {
+                self.mark_original()?;
+            }
         }
         Ok(())
     }

@@ -150,11 +150,13 @@ impl Writer {
         true
     }
 
-    /// For a start that finds no note. Copies of both directories should have found one, if this is the
-    /// machine that they come from. They are then taken for old ones, until members have been heard (G22j).
+    /// For a start that finds no note, or only a copy. If this is the machine that the directories come from,
+    /// and they are not the pair that last ran, they are taken for old ones until members have been heard (G22j).
     pub(in crate::service) fn catch_up_if_note_is_lost(&mut self) -> Result<(), DiskError> {
-        if self.disk.is_copy_of_noted()? {
-            tracing::error!("both directories are copies, and the run note is lost: catching up");
+        if self.disk.is_other_pair_than_noted()? {
+            tracing::error!(
+                "a directory was replaced, and the run note is lost or a copy: catching up"
+            );
             self.disk.is_provisional = false;
             self.catch_up.get_or_insert_default();
         }
