@@ -3,7 +3,7 @@
 use std::{fs, path::Path};
 
 use larkspur_proof::{Batch, Height, MemberId};
-use larkspur_store::{OpenError, Options, Store};
+use larkspur_store::{OpenError, Opening, Options, Store};
 use proptest::{prelude::*, sample::Index};
 
 use crate::{
@@ -157,6 +157,24 @@ fn a_log_that_is_set_aside_does_not_replace_the_one_before() {
         Store::set_aside(disk.path()).unwrap();
     }
     assert!(logs.iter().all(|log| disk.has_anywhere(log)));
+}
+
+#[test]
+fn a_log_that_its_owner_has_emptied_is_not_reported_as_damaged() {
+    let damage_found = |store: Store| store.writer.repairer().damage_found();
+    for is_discarded in [false, true] {
+        let disk = Disk::new();
+        append(&mut disk.open(), &CHAIN[..2]);
+        let path = disk.path();
+        if is_discarded { Store::discard(path) } else { Store::set_aside(path) }.unwrap();
+        // This start is interrupted.
+        drop(Opening::begin(path, &FIXTURE.committee, options()).unwrap());
+        assert_eq!(damage_found(disk.open()), 0, "it reports damage that nobody caused");
+
+        append(&mut disk.open(), &CHAIN[..2]);
+        fs::write(disk.newest_log(), []).unwrap();
+        assert_ne!(damage_found(disk.open()), 0);
+    }
 }
 
 #[test]
