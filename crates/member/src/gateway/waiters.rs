@@ -7,11 +7,12 @@
 use std::{
     iter, mem,
     sync::atomic::{AtomicBool, Ordering::Relaxed},
-    time::{SystemTime, UNIX_EPOCH},
+    time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
 use hashbrown::{HashMap, hash_map::Entry};
 use larkspur_api::{Code, Refusal};
+use larkspur_chain::rules::LOG_TIME_AHEAD_MS;
 use larkspur_logserver::log::{Head, Log};
 use larkspur_proof::{Batch, CertificateKind, Committee, Transaction, TxId};
 use larkspur_protocol::EarlyBatch;
@@ -211,7 +212,8 @@ impl Waiters {
     /// What would be called `expired` waits for [`Self::expire`], as that takes a quorum's answer (R7).
     pub(super) fn dropped(&self, log: &Log, ids: &[TxId], code: Code) {
         let now_ms = now_ms();
-        let ids = ids.iter().filter(|id| code != Code::Expired || id.expiry_ms() > now_ms);
+        let ids =
+            ids.iter().filter(|id| code != Code::Expired || blames_a_clock(id.expiry_ms(), now_ms));
         let unknown: Vec<_> = ids.filter(|id| log.index_of(id) == Ok(None)).collect();
         let mut table = self.0.lock();
         let take = |id: &TxId| table.take_dropped(id, code);
@@ -276,9 +278,27 @@ impl Table {
     }
 }
 
-/// Refuses tickets, each with its expiry. The code `expired` needs this member's clock to agree.
-/// Otherwise only log time bars the transaction.
+/// Whether log time can have passed this expiry only if some clock is wrong. Right ones let it lead (V7).
+fn blames_a_clock(expiry_ms: u64, now_ms: u64) -> bool {
+    expiry_ms > now_ms + LOG_TIME_AHEAD_MS
+}
+
+/// Refuses tickets, each with its expiry. The code `expired` needs this member's clock to agree, and
+/// waits for that unless a clock is wrong. Call it on the runtime.
 pub(super) fn refuse_late(mut tickets: Vec<(u64, Ticket)>, code: Code, head: Head) {
+    let now_ms = now_ms();
+    let is_near = |expiry_ms| expiry_ms > now_ms && !blames_a_clock(expiry_ms, now_ms);
+    let near = Vec::from_iter(tickets.extract_if(.., |it| code == Code::Expired && is_near(it.0)));
+    if let Some(latest_ms) = near.iter().map(|it| it.0).max() {
+        tokio::spawn(async move {
+            tokio::time::sleep(Duration::from_millis(latest_ms - now_ms + 1)).await;
+            refuse_by_the_clock(near, code, head);
+        });
+    }
+    refuse_by_the_clock(tickets, code, head);
+}
+
+fn refuse_by_the_clock(mut tickets: Vec<(u64, Ticket)>, code: Code, head: Head) {
     if code == Code::Expired && !tickets.is_empty() {
         let now_ms = now_ms();
         let unexpired = tickets.extract_if(.., |(expiry_ms, _)| *expiry_ms > now_ms);

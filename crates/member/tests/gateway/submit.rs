@@ -181,6 +181,29 @@ async fn what_only_log_time_has_passed_is_not_called_expired() {
     assert_eq!(stream.outcomes().await, [ahead, ahead, ahead, Err(Code::Expired)]);
 }
 
+/// A leader may put log time 2 s ahead (V7). One waits, one is dropped by the replica, and one comes later.
+#[tokio::test]
+async fn log_time_that_leads_as_far_as_voters_allow_blames_no_clock() {
+    let mut rig = Rig::new();
+    let mut stream = rig.stream().await;
+    let expiry_ms = now_ms() + 1_900;
+    let sent = [0, 1, 2].map(|salt| rig.fixture.transaction(salt, expiry_ms));
+    stream.send(&sent[..2]).await;
+    rig.take(2).await;
+    rig.gateway.dropped(vec![*sent[0].id()], Code::Expired);
+    rig.log_time_ms = expiry_ms;
+    rig.certify(&[]);
+    stream.send(&sent[2..]).await;
+    stream.read(1).await;
+    let first_answered_ms = now_ms();
+    assert_eq!(stream.outcomes().await, [Err(Code::Expired); 3]);
+    assert!(first_answered_ms >= expiry_ms, "it says expired early");
+}
+
+fn now_ms() -> u64 {
+    std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64
+}
+
 #[tokio::test]
 async fn a_waiter_expires_only_once_certified_log_time_is_past_its_expiry() {
     let mut rig = Rig::new();
