@@ -47,6 +47,8 @@ pub(super) struct Ticket {
     pub(super) arrived: Instant,
     /// The weakest kind of certificate that may answer it.
     pub(super) kind: CertificateKind,
+    /// Keeps its id among the arrivals that a successor may name (S6).
+    pub(super) generation: Option<Arc<()>>,
 }
 
 impl Ticket {
@@ -58,7 +60,7 @@ impl Ticket {
         bytes: usize,
         (arrived, kind): (Instant, CertificateKind),
     ) -> Self {
-        Self { queue: queue.clone(), route, number, bytes, arrived, kind }
+        Self { queue: queue.clone(), route, number, bytes, arrived, kind, generation: None }
     }
 
     pub(super) fn deadline(&self) -> Instant {

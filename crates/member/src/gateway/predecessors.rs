@@ -5,7 +5,7 @@
 //! transaction with exactly that id, from a client or in the log. Until then its stream waits, so that
 //! the stream keeps its order (L2) and the checkers never wait for the disk.
 
-use std::{mem, sync::Arc, time::Duration};
+use std::{collections::VecDeque, mem, sync::Arc, time::Duration};
 
 use hashbrown::HashSet;
 use larkspur_api::Code;
@@ -22,30 +22,44 @@ use super::{
     trees,
 };
 
-/// At least this many ids are remembered. An older predecessor is found in the log instead.
-const MIN_ARRIVALS: usize = 50_000;
+/// At least this many ids are remembered. An older predecessor that has been answered is found in the log.
+const GENERATION_IDS: usize = 50_000;
+/// They hold all that may be in flight (280,000), and the 8 s of peak load that may overtake a transaction.
+const MAX_GENERATIONS: usize = 16;
 /// How long a predecessor that is in flight at another member has to reach the log. It is the promised
 /// median latency (P3), and so about as long as the transaction's turn would have taken to come.
 const GRACE: Duration = Duration::from_millis(300);
 
-/// The ids that clients have lately sent to this member: the newer generation, and the older.
+/// The ids that clients have lately sent to this member, in generations, newest first. The two newest
+/// always stay, and an older one for as long as any of its transactions is unanswered.
 #[derive(Default)]
-pub(super) struct Arrivals(Mutex<[HashSet<TxId>; 2]>);
+pub(super) struct Arrivals(Mutex<VecDeque<Generation>>);
+
+#[derive(Default)]
+struct Generation {
+    ids: HashSet<TxId>,
+    /// Each of their tickets holds a clone.
+    unanswered: Arc<()>,
+}
 
 impl Arrivals {
-    fn extend<'a>(&self, ids: impl Iterator<Item = &'a TxId>) {
+    fn extend<'a>(&self, submissions: impl Iterator<Item = &'a mut Submission>) {
         let mut generations = self.0.lock();
-        for id in ids {
-            if generations[0].len() >= MIN_ARRIVALS {
-                generations.swap(0, 1);
-                generations[0].clear();
+        for Submission { transaction, ticket, .. } in submissions {
+            if generations.front().is_none_or(|it| it.ids.len() >= GENERATION_IDS) {
+                let mut ages = 0..;
+                generations
+                    .retain(|it| ages.next() == Some(0) || Arc::strong_count(&it.unanswered) > 1);
+                generations.truncate(MAX_GENERATIONS - 1);
+                generations.push_front(Generation::default());
             }
-            generations[0].insert(*id);
+            generations[0].ids.insert(*transaction.id());
+            ticket.generation = Some(generations[0].unanswered.clone());
         }
     }
 
     fn contains(&self, id: &TxId) -> bool {
-        self.0.lock().iter().any(|generation| generation.contains(id))
+        self.0.lock().iter().any(|generation| generation.ids.contains(id))
     }
 }
 
@@ -59,10 +73,9 @@ pub(super) struct PredecessorCheck(Arc<Mutex<Option<Vec<Request>>>>);
 
 impl PredecessorCheck {
     /// Queues a request for the checkers, after its stream's earlier ones.
-    pub(super) fn enqueue(&self, shared: &Arc<Shared>, request: Request) {
-        let transactions = request.1.iter().map(|(submission, _)| &submission.transaction);
-        shared.arrivals.extend(transactions.clone().map(|it| it.id()));
-        let mut named = transactions.filter_map(|it| it.after());
+    pub(super) fn enqueue(&self, shared: &Arc<Shared>, mut request: Request) {
+        shared.arrivals.extend(request.1.iter_mut().map(|(submission, _)| submission));
+        let mut named = request.1.iter().filter_map(|(it, _)| it.transaction.after());
         let passes = named.all(|id| matches!(find(shared, &id), Finding::Decided(Ok(()))));
         let mut waiting = self.0.lock();
         match &mut *waiting {

@@ -59,3 +59,25 @@ async fn the_whole_id_of_a_predecessor_on_disk_is_compared() {
     stream.send(&sent).await;
     assert!(rig.take(1).await == sent[1..], "it follows a transaction that never existed");
 }
+
+#[tokio::test]
+async fn a_predecessor_in_flight_here_is_known_after_a_burst_of_others() {
+    let mut rig = Rig::new();
+    let (paid, mut stream) = (rig.transactions(1), rig.stream().await);
+    stream.send(&paid).await;
+    rig.take(1).await;
+    let mut others = rig.stream().await;
+    for _ in 0..51 {
+        let burst = rig.transactions(2_000);
+        others.send(&burst).await;
+        let ids = rig.take(burst.len()).await.iter().map(|it| *it.id()).collect();
+        rig.gateway.dropped(ids, Code::Overloaded);
+        others.read(others.answered.len() + burst.len()).await;
+    }
+    let next = [after(&rig, &paid[0], &[])];
+    stream.send(&next).await;
+    tokio::select! {
+        taken = rig.take(1) => assert!(taken == next),
+        () = stream.read(1) => panic!("it has forgotten the predecessor: {:?}", stream.answered),
+    }
+}
