@@ -76,8 +76,8 @@ pub(crate) fn mend_backup(
     if !dirs.both().iter().all(|dir| dir.join(target::FILE_NAME).exists()) {
         target::write(dirs, &Default::default())?;
     }
-    if point.forced_end < intact {
-        unplaced::save(dirs, &rounds, point.round, (open_start, intact))?;
+    if point.forced_end < intact || point.round < newest_round {
+        unplaced::save(dirs, &rounds, (point.round, newest_round), (open_start, intact))?;
     }
     let ends = [point.round.0 * ROUND_BYTES, point.forced_end, listed.0 * HEADER_BYTES];
     for (file, end) in [&rounds.rounds, &rounds.forced, &headers].into_iter().zip(ends) {

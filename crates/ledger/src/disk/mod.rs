@@ -27,6 +27,7 @@ mod interrupted;
 mod label;
 mod last_certificate;
 mod last_copy;
+mod lost_headers;
 mod lost_records;
 mod mirror;
 mod mixed_pair;
@@ -61,6 +62,7 @@ pub(crate) use self::{
     batches::{BatchWriter, Batches},
     closing_proofs::saved_committees,
     last_copy::Origin,
+    lost_headers::LostHeaders,
     lost_records::{LostRecord, LostRecords},
     pairing::identity,
     rewind::rewind,

@@ -1,9 +1,9 @@
-//! The file `unplaced`: the forced transactions that a backup has after its last whole round (G29). They
-//! are in the order of their slots, but only the rounds that a catch-up brings say where each round ends.
+//! The file `unplaced`: the forced transactions and the signed rounds that a backup has after its last whole
+//! round (G29). The transactions are in the order of their slots, but only signed rounds say where each ends.
 
 use std::fs;
 
-use larkspur_proof::{Round, Transaction, codec::Codec, codec_of_fields};
+use larkspur_proof::{FinalRound, Round, Transaction, codec::Codec, codec_of_fields};
 use larkspur_store::durable;
 
 use super::{At, Directories, Disk, DiskError, Rounds, mirror::FRAME_BYTES};
@@ -18,9 +18,11 @@ pub(crate) struct Unplaced {
     /// Where they ended in `forced`.
     end: u64,
     transactions: Vec<Transaction>,
+    /// Oldest first. The backup lacks some of what they cover, but they must not be signed anew.
+    pub(crate) rounds: Vec<FinalRound>,
 }
 
-codec_of_fields!(Unplaced { after, end, transactions });
+codec_of_fields!(Unplaced { after, end, transactions, rounds });
 
 impl Unplaced {
     /// Those that follow the `last` of the `rounds`.
@@ -40,12 +42,12 @@ impl Unplaced {
     }
 }
 
-/// Saves the transactions from the end of the round `after`, at `start`, up to `intact`. A restore that is
-/// run again finds fewer, and keeps the file.
+/// Saves the transactions from the end of the round `after`, at `start`, up to `intact`, and the intact
+/// rounds up to `newest`. A restore that is run again finds fewer, and keeps those of the file.
 pub(super) fn save(
     dirs: &Directories,
     rounds: &Rounds,
-    after: Round,
+    (after, newest): (Round, Round),
     (start, intact): (u64, u64),
 ) -> Result<(), DiskError> {
     let (mut end, mut transactions) = (start, Vec::new());
@@ -54,8 +56,15 @@ pub(super) fn save(
         end += FRAME_BYTES + payload.len() as u64;
         transactions.push(Transaction::from_bytes(payload)?);
     }
-    let kept = load(dirs).filter(|it| it.end >= end);
-    let bytes = kept.unwrap_or(Unplaced { after, end, transactions }).to_file();
+    let kept = load(dirs);
+    let mut later =
+        Vec::from_iter((after.0 + 1..=newest.0).filter_map(|it| rounds.get(Round(it)).ok()));
+    later.extend(kept.iter().flat_map(|it| it.rounds.clone()));
+    later.sort_by_key(|it| it.header.round);
+    later.dedup();
+    let found = Unplaced { after, end, transactions, rounds: Vec::new() };
+    let bytes =
+        Unplaced { rounds: later, ..kept.filter(|it| it.end >= end).unwrap_or(found) }.to_file();
     let paths = dirs.both().map(|dir| dir.join(FILE_NAME));
     paths.iter().try_for_each(|path| durable::replace(path, &bytes).at(path))
 }
@@ -68,7 +77,7 @@ fn load(dirs: &Directories) -> Option<Unplaced> {
         let is_intact = crc32fast::hash(contents) == u32::from_be_bytes(*checksum);
         is_intact.then(|| Unplaced::from_bytes(contents.to_vec()).ok())?
     });
-    copies.max_by_key(|it| it.end)
+    copies.max_by_key(|it| (it.end, it.rounds.len()))
 }
 
 impl Disk {

@@ -2,6 +2,7 @@
 
 mod feed;
 mod lost_chunks;
+mod lost_headers;
 mod sources;
 
 use std::{num::NonZero, sync::Arc};
@@ -83,7 +84,13 @@ impl Service {
         (pruning, mut prunes): (Pruning, bool),
     ) -> Result<Restored, ServiceError> {
         loop {
-            let service = Self::open_old_copy(config.clone()).await?;
+            let service = match Self::open_old_copy(config.clone()).await {
+                Err(ServiceError::Disk(DiskError::Damaged(_))) if !archives.is_empty() => {
+                    lost_headers::repair(config, archives).await?;
+                    Self::open_old_copy(config.clone()).await?
+                }
+                opened => opened?,
+            };
             prunes |= service.ledger.tip.borrow().posted.height == Height(0);
             let Self { ledger, writer, commands, pruning, .. } =
                 service.with_archives(archives.iter().cloned().collect(), pruning);

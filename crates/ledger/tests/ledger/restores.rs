@@ -267,6 +267,53 @@ async fn a_torn_backup_keeps_every_slot_in_its_round_with_or_without_an_archive(
     }
 }
 
+/// A restored backup whose `later` files were copied last. They have three more rounds, which no member saw.
+async fn restored_with_later(later: &[&str]) -> Story {
+    let mut story = Story::of(1).await;
+    story.ledger.stop();
+    let mut backup = Snapshot::of(&story.ledger);
+    story.ledger.start().unwrap();
+    story.add_chunk().await;
+    for forced in story.ledger.transactions::<2>() {
+        story.ledger.force(&forced).await.unwrap();
+        story.inboxes.push(story.ledger.close().await);
+    }
+    story.ledger.stop();
+    let files = Snapshot::of(&story.ledger).0.into_iter();
+    backup.0.extend(files.filter(|(name, _)| later.iter().any(|it| name.ends_with(it))));
+    backup.put_back(&mut story.ledger);
+    for _ in 0..2 {
+        story.restore(&[]).await.unwrap();
+    }
+    story.ledger.start().unwrap();
+    for member in 0..3 {
+        call(&story.ledger, member, Default::default()).await.unwrap();
+    }
+    story.ledger.post(&Vec::from_iter(&story.batches[32..])).await.unwrap();
+    story
+}
+
+#[tokio::test]
+async fn a_torn_backup_keeps_its_signed_rounds_until_their_batches_are_posted_again() {
+    let Story { ledger, inboxes, .. } = restored_with_later(&["/forced", "/rounds"]).await;
+    eventually("it catches up", async || ledger.metric("catching_up").await == 0).await;
+    assert_eq!(ledger.metric("round").await, 4, "it has forgotten rounds that it signed");
+    for inbox in inboxes {
+        assert_eq!(ledger.inbox(inbox.round.header.round).await, inbox);
+    }
+}
+
+#[tokio::test]
+async fn a_torn_backup_that_lacks_the_transactions_of_its_signed_rounds_needs_its_operator() {
+    let mut ledger = restored_with_later(&["/rounds"]).await.ledger;
+    let [forced] = ledger.transactions();
+    let answer = tokio::time::timeout(std::time::Duration::from_secs(1), ledger.force(&forced));
+    assert!(!matches!(answer.await, Ok(Ok(_))), "it gives a slot in a round that has closed");
+    ledger.disowned_through = Round(4);
+    ledger.restart();
+    assert_eq!(ledger.force(&forced).await, Ok(Receipt(at(2, 0))));
+}
+
 /// The committee is silent, so only `unplaced` has the transaction until the catch-up ends.
 #[tokio::test]
 async fn a_torn_backup_keeps_its_slots_while_both_directories_are_replaced_in_turn() {
@@ -565,22 +612,22 @@ async fn a_restore_repairs_the_headers_of_pruned_batches() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "is intact in neither")]
-async fn known_issue_a_restore_repairs_no_run_of_headers_without_their_tree() {
+async fn a_restore_repairs_a_run_of_headers_without_their_tree() {
     restore_with_damaged_headers(false).await;
 }
 
-/// A ledger on a backup whose `forced` ends with round 1, as the archive does, and whose batches have
+/// A ledger on a backup whose `forced` and `rounds` end with round 1, as the archive does, and whose batches have
 /// absorbed round 3. A quorum of members have shown it the first `rounds`, and posted those batches.
 async fn torn_backup_that_was_shown(rounds: usize) -> Story {
     let mut story = Story::of(1).await;
     let archives = [story.archive("archive").await];
-    let forced = story.ledger.copies("forced").map(|path| (fs::read(&path).unwrap(), path));
+    let paths = ["forced", "rounds"].into_iter().flat_map(|name| story.ledger.copies(name));
+    let early = Vec::from_iter(paths.map(|path| (fs::read(&path).unwrap(), path)));
     for _ in 0..3 {
         story.add_chunk().await;
     }
     story.ledger.stop();
-    forced.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
+    early.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
     assert_eq!(story.restore(&archives).await.unwrap(), story.log.last.height);
     story.ledger.start().unwrap();
     for inbox in &story.inboxes[..rounds] {

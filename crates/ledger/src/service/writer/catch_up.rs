@@ -114,6 +114,11 @@ impl Writer {
         tracing::error!("the directories are an old copy, and have not caught up yet");
         self.unplaced = self.disk.keep_unplaced()?;
         self.raise_target(target.clone())?;
+        let signed = self.unplaced.as_mut().map(|it| std::mem::take(&mut it.rounds));
+        // The newest first, so that the target is saved once.
+        for round in signed.into_iter().flatten().rev() {
+            self.raise_target(Seen { round: Some(round), ..Seen::default() })?;
+        }
         self.restore_rounds()?;
         self.sync()?;
         Ok(Some(target))
