@@ -94,6 +94,16 @@ async fn a_resubmission_that_the_disk_never_answers_is_said_to_have_a_position()
     assert_eq!(resubmit_behind_a_read(None).await, Err(Code::AlreadySequenced));
 }
 
+#[tokio::test]
+#[should_panic(expected = "it turns away a repeat that it has confirmed")]
+async fn known_issue_a_slow_disk_refuses_an_expired_repeat_as_overloaded() {
+    let (rig, old) = with_an_old_id().await;
+    let (mut stream, _stuck) = (rig.stream().await, StuckFile::of(&rig));
+    stream.send(&[old]).await;
+    let answer = stream.outcomes().await[0];
+    assert_ne!(answer, Err(Code::Overloaded), "it turns away a repeat that it has confirmed");
+}
+
 /// The refusal of a repeat overtakes that of the expired transaction, whose wait began first.
 #[cfg(target_os = "linux")]
 #[tokio::test]
