@@ -314,6 +314,33 @@ async fn a_torn_backup_that_lacks_the_transactions_of_its_signed_rounds_needs_it
     assert_eq!(ledger.force(&forced).await, Ok(Receipt(at(2, 0))));
 }
 
+/// Its `batches/` was copied first, and lacks a settled batch whose ids have not expired.
+#[tokio::test]
+async fn a_torn_backup_keeps_its_slots_while_a_settled_batch_awaits_repair() {
+    let mut ledger = TestLedger::new();
+    ledger.stop();
+    let (mut backup, [paid, forced, next]) = (Snapshot::of(&ledger), ledger.transactions());
+    ledger.start().unwrap();
+    let batch = ledger.fixture.log().append(now_ms(), vec![paid]);
+    ledger.post(&[&batch]).await.unwrap();
+    let round = ledger.close().await.round;
+    assert_eq!(ledger.force(&forced).await, Ok(Receipt(at(2, 0))));
+    ledger.stop();
+    let later = Snapshot::of(&ledger).0.into_iter();
+    backup.0.extend(later.filter(|(name, _)| !name.contains("/batches/")));
+    backup.put_back(&mut ledger);
+    Service::restore(ledger.config(), &[], None, 7_200).await.unwrap();
+    ledger.start().unwrap();
+    for member in 0..3 {
+        call(&ledger, member, seen(&round)).await.unwrap();
+    }
+    eventually("it catches up", async || ledger.metric("catching_up").await == 0).await;
+    ledger.post(&[&batch]).await.unwrap();
+    eventually("it is repaired", async || ledger.metric("damaged_batches").await == 0).await;
+    assert_eq!(ledger.force(&next).await, Ok(Receipt(at(2, 1))), "it gives a slot twice");
+    assert_eq!(ledger.force(&forced).await, Ok(Receipt(at(2, 0))));
+}
+
 /// The committee is silent, so only `unplaced` has the transaction until the catch-up ends.
 #[tokio::test]
 async fn a_torn_backup_keeps_its_slots_while_both_directories_are_replaced_in_turn() {

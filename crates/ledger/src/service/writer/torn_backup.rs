@@ -43,10 +43,15 @@ impl Writer {
         for transaction in left.strip_prefix(self.state.open()).unwrap_or_default() {
             // A round that nobody saw may lie among them, so they must keep to G8, G9 and G10 again.
             let (transaction, time_ms) = (transaction.detached(), transaction.id().expiry_ms());
-            let index_of = |id: &TxId| self.disk.batches.index_for_forcing(id, settled);
+            // None was settled when it got its slot, so a batch that awaits repair cannot hold it.
+            let index_of =
+                |id: &TxId| self.disk.batches.index_for_forcing(id, settled).or(Ok(None));
             match self.state.force_if(true, &transaction, time_ms, index_of) {
                 Ok(Forced::New(_)) => self.write_slot(transaction),
-                _ => break,
+                _ => {
+                    tracing::error!(slot = %self.state.next_slot(), "the backup's forced transactions from here on get no slot");
+                    break;
+                }
             }
         }
         true
