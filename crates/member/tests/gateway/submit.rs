@@ -328,9 +328,8 @@ async fn stopping_answers_everyone_who_waits() {
 async fn a_member_does_not_say_expired_early_while_log_time_is_a_little_ahead() {
     let mut rig = Rig::new();
     let now_ms = || std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
-    // An answer that comes after the expiry shows nothing, and is asked for again.
-    until(async || {
-        let (mut stream, expiry_ms) = (rig.stream().await, now_ms() + 1_500);
+    let mut is_answered_live = async |lead_ms: u64| {
+        let (mut stream, expiry_ms) = (rig.stream().await, now_ms() + lead_ms);
         rig.log_time_ms = expiry_ms;
         rig.certify(&[]);
         stream.send(&[rig.fixture.transaction(0, expiry_ms)]).await;
@@ -338,8 +337,11 @@ async fn a_member_does_not_say_expired_early_while_log_time_is_a_little_ahead() 
         let is_live = now_ms() < expiry_ms;
         assert!(!(is_live && is_called_expired), "a live transaction is called expired");
         is_live
-    })
-    .await;
+    };
+    // Within the lead that voters allow (V7), the answer waits for the expiry.
+    is_answered_live(1_500).await;
+    // Beyond it, an answer that comes after the expiry shows nothing, and is asked for again.
+    until(async || is_answered_live(3_500).await).await;
 }
 
 #[tokio::test]
