@@ -15,4 +15,5 @@ To wait for the ledger would keep a new follower from writing the archive from w
 
 **Cost.** A new archive waits up to 3 s for a silent ledger. Until an archive of 0.2.0 has its first `head`, nodes accept any other in its place.
 
-**Still open.** Without both dates, or with equal ones, the node still refuses, with an alert, until the operator empties `mounted`. So does one that saw a copy whose `head` had yet to pass the archive's date. That loses nothing.
+**Still open.** Without both dates, or with equal ones, the node still refuses, with an alert, until the operator empties `mounted`. That loses nothing.
+The first case passes on real processes. The tester's script for the copy still fails. It copies an archive of about one chunk, whose `head` has probably yet to pass the archive's date, but we did not check that.
