@@ -9,7 +9,7 @@
 **Fix.** Those rounds go to `unplaced` before they are cut off, and each start hands them to the catch-up as if a member had shown them. It closes them as before once their batches are posted again. If nobody has their transactions, it waits for `--disown-once`.
 
 **Tests.** `a_torn_backup_keeps_its_signed_rounds_until_their_batches_are_posted_again` and `a_torn_backup_that_lacks_the_transactions_of_its_signed_rounds_needs_its_operator`.
-Three older tests need a backup that lacks rounds which its batches name. They got that by an early `forced` alone, so their `rounds` is now early too.
+Three older tests need a backup that lacks rounds which its batches name. They got that by an early `forced` alone, so their `rounds` is now early too. A review found that this weakened one of them, which now runs on both kinds of backup.
 
 **Cost.** A restore that used to go on, wrongly, may now need its operator. `unplaced` has a new field, and no release has written that file.
 

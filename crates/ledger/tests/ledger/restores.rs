@@ -643,12 +643,12 @@ async fn a_restore_repairs_a_run_of_headers_without_their_tree() {
     restore_with_damaged_headers(false).await;
 }
 
-/// A ledger on a backup whose `forced` and `rounds` end with round 1, as the archive does, and whose batches have
+/// A ledger on a backup whose `early` files end with round 1, as the archive does, and whose batches have
 /// absorbed round 3. A quorum of members have shown it the first `rounds`, and posted those batches.
-async fn torn_backup_that_was_shown(rounds: usize) -> Story {
+async fn torn_backup_that_was_shown(rounds: usize, early: &[&str]) -> Story {
     let mut story = Story::of(1).await;
     let archives = [story.archive("archive").await];
-    let paths = ["forced", "rounds"].into_iter().flat_map(|name| story.ledger.copies(name));
+    let paths = early.iter().flat_map(|name| story.ledger.copies(name));
     let early = Vec::from_iter(paths.map(|path| (fs::read(&path).unwrap(), path)));
     for _ in 0..3 {
         story.add_chunk().await;
@@ -666,13 +666,9 @@ async fn torn_backup_that_was_shown(rounds: usize) -> Story {
     story
 }
 
-async fn started_on_a_torn_backup() -> TestLedger {
-    torn_backup_that_was_shown(3).await.ledger
-}
-
 #[tokio::test]
 async fn a_torn_backup_takes_only_the_rounds_that_its_batches_name_and_reads_archives_for_them() {
-    let mut story = torn_backup_that_was_shown(1).await;
+    let mut story = torn_backup_that_was_shown(1, &["forced", "rounds"]).await;
     let second = story.inboxes[1].round.header.clone();
     let rival = RoundHeader { closed_ms: second.closed_ms + 1, ..second };
     call(&story.ledger, 3, seen(&rival.sign(&story.ledger.fixture.ledger))).await.unwrap();
@@ -684,7 +680,7 @@ async fn a_torn_backup_takes_only_the_rounds_that_its_batches_name_and_reads_arc
 
 #[tokio::test]
 async fn a_torn_backup_signs_nothing_while_it_lacks_a_round_that_its_batches_have_absorbed() {
-    let ledger = torn_backup_that_was_shown(1).await.ledger;
+    let ledger = torn_backup_that_was_shown(1, &["forced", "rounds"]).await.ledger;
     let says = ledger.admin("GET /readyz").await;
     assert!(says.contains("is catching up, and lacks round 2"), "{says}");
     let forced = ledger.force(&ledger.transactions::<1>()[0]).await;
@@ -693,8 +689,10 @@ async fn a_torn_backup_signs_nothing_while_it_lacks_a_round_that_its_batches_hav
 
 #[tokio::test]
 async fn a_torn_backup_that_is_newer_than_the_archives_does_not_catch_up() {
-    let ledger = started_on_a_torn_backup().await;
-    let caught_up = eventually("it has round 3", async || ledger.metric("round").await >= 3);
-    let caught_up = tokio::time::timeout(std::time::Duration::from_secs(5), caught_up).await;
-    caught_up.expect("the torn backup does not catch up");
+    for early in [&["forced"][..], &["forced", "rounds"]] {
+        let ledger = torn_backup_that_was_shown(3, early).await.ledger;
+        let caught_up = eventually("it has round 3", async || ledger.metric("round").await >= 3);
+        let caught_up = tokio::time::timeout(std::time::Duration::from_secs(5), caught_up).await;
+        caught_up.expect("the torn backup does not catch up");
+    }
 }
