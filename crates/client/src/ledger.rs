@@ -91,16 +91,23 @@ impl Client {
         let forced = self.node()?.force(transaction.clone()).await;
         let is_called_expired = forced.as_ref().is_err_and(|it| it.code == Code::Expired);
         // The contract sees only headers, so it cannot tell that a transaction is in the log.
-        if (is_called_expired || (forced.is_ok() && had_expired))
-            && let Ok(Some(Inclusion::Settled(proof))) = self.ledger_inclusion(Key::Id(id)).await
-        {
+        let inclusion = if is_called_expired || (forced.is_ok() && had_expired) {
+            self.ledger_inclusion(Key::Id(id)).await
+        } else {
+            Ok(None)
+        };
+        if let Ok(Some(Inclusion::Settled(proof))) = inclusion {
             return Ok(Forced::Settled(Box::new(proof)));
         }
-        if is_called_expired && let Ok(Some(confirmed)) = self.lookup(Key::Id(id)).await {
+        if (is_called_expired || inclusion.is_err())
+            && let Ok(Some(confirmed)) = self.lookup(Key::Id(id)).await
+        {
             let why = format!("it is confirmed at {}, and needs no forcing", confirmed.position());
             return Err(Refusal::new(Code::AlreadySequenced, why).into());
         }
-        Ok(Forced::Accepted(unsigned_receipt(id, forced?)))
+        let slot = forced?;
+        // A slot that the settled head has passed may be void.
+        inclusion.map(|_| Forced::Accepted(unsigned_receipt(id, slot)))
     }
 
     /// Calls the ledger. If it is not at its address, and the members know a newer one, calls it there.

@@ -19,6 +19,7 @@ from larkspur import (
     Options,
     Refusal,
     SenderKey,
+    SettlementProof,
     Verifier,
     Wallet,
 )
@@ -138,6 +139,56 @@ async def test_a_follower_cannot_withhold_a_forced_proof(chain, monkeypatch, lie
                 proof = (await client.wait_fate(each)).proof
                 assert isinstance(proof, ForcedProof) and proof.id == each.id
                 assert await client.verify(proof.encoded) == proof
+
+
+async def test_a_search_that_a_provider_finds_too_wide_is_halved_and_not_repeated(
+    chain, monkeypatch
+):
+    refused = []
+
+    def post_with_a_limit(node, body, post=EthereumNode._post):
+        if '"eth_getLogs"' in body:
+            (wanted,) = json.loads(body)["params"]
+            if wanted["fromBlock"] != wanted["toBlock"]:
+                refused.append(body)
+                return b'{"error": {"code": -32005, "message": "limit exceeded"}}'
+        return post(node, body)
+
+    exit_ = KEY.sign(chain.committee, b"exit", ledger_only=True)
+    options = Options(ethereum_url=chain.ethereum_url)
+    async with asyncio.timeout(TIMEOUT_S), Client(chain.committee, options) as client:
+        await force(client, exit_)
+        await client.wait_settled(exit_.id)
+        monkeypatch.setattr(EthereumNode, "_post", post_with_a_limit)
+        assert (await client._node.forced(exit_.id)).proof.id == exit_.id
+    assert refused
+    assert len(refused) == len(set(refused))
+
+
+async def test_a_settlement_proof_that_comes_while_the_contract_is_read_is_preferred(
+    chain, monkeypatch
+):
+    is_asked, has_served = asyncio.Event(), asyncio.Event()
+
+    async def serve_late(client, key, serve=Client._served_inclusion):
+        await is_asked.wait()
+        proof = await serve(client, key)
+        has_served.set()
+        return proof
+
+    async def read_slowly(node, id, read=EthereumNode.forced):
+        is_asked.set()
+        await has_served.wait()
+        return await read(node, id)
+
+    exit_ = KEY.sign(chain.committee, b"exit", ledger_only=True)
+    options = Options(ethereum_url=chain.ethereum_url)
+    async with asyncio.timeout(TIMEOUT_S), Client(chain.committee, options) as client:
+        await force(client, exit_)
+        await client.wait_settled(exit_.id)
+        monkeypatch.setattr(Client, "_served_inclusion", serve_late)
+        monkeypatch.setattr(EthereumNode, "forced", read_slowly)
+        assert isinstance(await client.inclusion(exit_.id), SettlementProof)
 
 
 async def test_a_void_slot_is_not_given_for_a_settled_payment(chain, monkeypatch):

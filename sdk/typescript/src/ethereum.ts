@@ -33,8 +33,10 @@ const CLOSED_IN_BLOCK = "590d34b7";
 const CLOSED = "0x973518273bd54055e8cb28911d6081895c6662436e5d1b7672f85d700f26ed3b";
 /** The topic of `Forced(uint64,uint32,bytes)`. */
 const FORCED = "0x1317fe0dd8adc5ea463b279088e28c9bfb3d0a2f21d93afdd363d2dbf5e227e5";
-/** The errors with which providers limit the rate. The pauses before a call is repeated grow by a step. */
-const [RATE_LIMITS, MAX_RETRIES, RETRY_STEP_MS] = [[429, -32005], 7, 250];
+/** The errors with which providers limit the rate. The second is also for a search that is too wide. */
+const [TOO_MANY_REQUESTS, ANY_LIMIT] = [429, -32005];
+/** The pauses before a call is repeated grow by a step. */
+const [MAX_RETRIES, RETRY_STEP_MS] = [7, 250];
 const WORD_BYTES = 32;
 const ROUND_HEADER_BYTES = 216;
 /** An offset, a length and the padded header. */
@@ -244,7 +246,8 @@ export class EthereumNode {
       toBlock,
     };
     try {
-      const events = (await this.#ask("eth_getLogs", [filter], signal)) as Json[];
+      const waitedOut = first < last ? [TOO_MANY_REQUESTS] : undefined;
+      const events = (await this.#ask("eth_getLogs", [filter], signal, waitedOut)) as Json[];
       return events.map(({ data }) => hexToBytes(String(data).slice(2)));
     } catch (error) {
       if (!(error instanceof Refusal) || signal.aborted || !(first < last)) throw error;
@@ -283,7 +286,12 @@ export class EthereumNode {
     throw new Refusal("catching_up", why, 1_000);
   }
 
-  async #ask(method: string, params: unknown[], signal: AbortSignal): Promise<unknown> {
+  async #ask(
+    method: string,
+    params: unknown[],
+    signal: AbortSignal,
+    waitedOut = [TOO_MANY_REQUESTS, ANY_LIMIT],
+  ): Promise<unknown> {
     const body = JSON.stringify({ jsonrpc: "2.0", id: 1, method, params });
     const headers = { "content-type": "application/json" };
     for (let retries = 0; ; retries++) {
@@ -295,7 +303,7 @@ export class EthereumNode {
       if (result !== undefined && result !== null) return result;
       // A gateway's 429 has no JSON-RPC error.
       const { code, message = "it refuses the request" } = (error ?? {}) as Json;
-      const isLimited = code === undefined ? !response.ok : RATE_LIMITS.includes(Number(code));
+      const isLimited = code === undefined ? !response.ok : waitedOut.includes(Number(code));
       if (!isLimited || retries === MAX_RETRIES)
         throw new NoResult("unreachable", `The Ethereum node says: ${message}`);
       await sleep((retries + 1) * RETRY_STEP_MS, signal);

@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { json } from "node:stream/consumers";
 import { after, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 
 import {
   Client,
@@ -98,6 +99,41 @@ test("a follower cannot withhold a forced proof", async (t) => {
     }
   };
   await Promise.all(urls.slice(1).map(prove));
+});
+
+test("a search that a provider finds too wide is halved, and not repeated", async (t) => {
+  const refused = [];
+  const withALimit = async (response) => {
+    const { method, params } = await json(response.req);
+    if (method !== "eth_getLogs" || params[0].fromBlock === params[0].toBlock)
+      return answers(await ask(method, ...params))(response);
+    refused.push(JSON.stringify(params));
+    answers({ error: { code: -32005, message: "limit exceeded" } })(response);
+  };
+  const { urls } = await serve(t, withALimit, refuses("not_found"));
+  const exit = signExit();
+  await force(exit);
+  await ledger.waitFate(exit);
+  const limited = new Ledger(committee, urls[1], { ethereumUrl: urls[0] });
+  assert.equal((await limited.waitFate(exit, { signal: t.signal })).status, "settled");
+  assert.ok(refused.length > 0);
+  assert.deepEqual(refused, [...new Set(refused)]);
+});
+
+test("a slow follower's settlement proof is waited for, though the contract has a forced one", async (t) => {
+  const slowly = async (response) => {
+    await sleep(2_500);
+    const served = await fetch(committee.ledger.url + response.req.url);
+    response.writeHead(served.status, { "content-type": "application/json" });
+    response.end(await served.text());
+  };
+  const { urls } = await serve(t, slowly);
+  const exit = signExit();
+  await force(exit);
+  const settled = await ledger.waitSettled(exit.id);
+  const patient = new Ledger(committee, urls[0], { ethereumUrl });
+  const { stage, position } = await patient.waitSettled(exit.id, { signal: t.signal });
+  assert.deepEqual([stage, position], ["settled", settled.position]);
 });
 
 test("a void slot is not given for a settled payment", async (t) => {

@@ -29,8 +29,9 @@ _NEWEST_ROUND_BYTES = 9 * _WORD_BYTES
 _MAX_ANSWER_BYTES = 32 << 20
 # Further calls wait for one of these, within their own time limit.
 _MAX_CALLS_AT_ONCE = 16
-# The errors with which providers limit the rate, and the pauses before a call is repeated.
+# The errors with which providers limit the rate. The second is also for a search that is too wide.
 _RATE_LIMITS = (429, -32005)
+# The pauses before a call is repeated.
 _RETRY_PAUSES_S = (0.25, 0.5, 0.75, 1.0, 1.25, 1.5, 1.75)
 
 _Block = dict[str, Any]
@@ -192,8 +193,9 @@ class EthereumNode:
         """The data of a round's events in these blocks. Providers limit the range of a search."""
         wanted = {"address": self._contract.address, "topics": [topic, f"0x{round_:064x}"]}
         blocks = {"fromBlock": hex(first), "toBlock": hex(last)}
+        waited_out = (HTTPStatus.TOO_MANY_REQUESTS,) if first < last else _RATE_LIMITS
         try:
-            events = await self._ask("eth_getLogs", wanted | blocks)
+            events = await self._ask("eth_getLogs", wanted | blocks, waited_out=waited_out)
             return [bytes.fromhex(event["data"][2:]) for event in events]
         except (LookupError, TypeError, ValueError):
             raise Refusal("unreachable", "the Ethereum node's events are malformed") from None
@@ -231,14 +233,16 @@ class EthereumNode:
             )
         return answer
 
-    async def _ask(self, method: str, *params: object) -> Any:
+    async def _ask(
+        self, method: str, *params: object, waited_out: tuple[int, ...] = _RATE_LIMITS
+    ) -> Any:
         body = json.dumps({"jsonrpc": "2.0", "id": 1, "method": method, "params": params})
         pauses_s = iter(_RETRY_PAUSES_S)
         while True:
             match await self._exchange(body):
                 case {"result": result} if result is not None:
                     return result
-                case {"error": {"code": code}} if code in _RATE_LIMITS and (
+                case {"error": {"code": code}} if code in waited_out and (
                     pause_s := next(pauses_s, 0)
                 ):
                     await asyncio.sleep(pause_s)

@@ -237,4 +237,14 @@ async fn forcing_after_the_expiry_gives_no_void_slot_and_calls_nothing_confirmed
     within("it is served", stage.client.wait_settled(Key::Id(*twice.id()))).await.unwrap();
     let again = within("it ends", stage.client.force(&twice)).await;
     assert!(matches!(again, Ok(Forced::Settled(_))), "{again:?}");
+
+    let later = stage.client.draft(b"3", Duration::from_secs(120)).sign(&stage.till.key);
+    within("it has a slot", stage.client.force(&later)).await.unwrap();
+    within("it settles", stage.client.wait_settled(Key::Id(*later.id()))).await.unwrap();
+    stage.cluster.kill_ledger().await;
+    let refusal = within("it ends", stage.client.force(&twice)).await.unwrap_err();
+    assert!(
+        matches!(refusal.code(), Some(Code::AlreadySequenced | Code::Unreachable)),
+        "{refusal}"
+    );
 }
