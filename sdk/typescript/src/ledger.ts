@@ -218,12 +218,8 @@ export class Ledger {
   async force(transaction: Transaction, options: CallOptions = {}): Promise<InclusionStatus> {
     if (this.committee.ledger.contract)
       throw new TypeError("on Ethereum, a wallet sends its forcingCall");
-    const answer = await this.#ask(
-      transaction.id,
-      "/v1/forced",
-      "inbox_full",
-      options,
-      transaction,
+    const answer = await this.#call("inbox_full", options, (url, signal) =>
+      this.#served(transaction.id, url, "/v1/forced", signal, transaction),
     );
     if (answer.status === "answered") return answer.value;
     throw answer.refusal;
@@ -231,7 +227,15 @@ export class Ledger {
 
   /** Where an id or a position stands, or `undefined` if the ledger knows nothing of it yet. */
   async inclusion(key: Key, options: CallOptions = {}): Promise<InclusionStatus | undefined> {
-    const answer = await this.#ask(key, pathOf(key), "not_found", options);
+    return this.#lookUp(key, options, this.#node);
+  }
+
+  /** With `node`, a slow follower loses to the contract, which has no settlement proofs. */
+  async #lookUp(key: Key, options: CallOptions, node?: EthereumNode) {
+    const answer = await this.#call("not_found", options, (url, signal) => {
+      const serving = this.#served(key, url, pathOf(key), signal);
+      return node && typeof key === "string" ? orFromContract(serving, node, key, signal) : serving;
+    });
     if (answer.status === "answered") return answer.value;
     if (answer.refusal.code === "not_found") return undefined;
     throw answer.refusal;
@@ -240,7 +244,7 @@ export class Ledger {
   /** Waits until it is `settled`. That takes a round or two, so only `signal` limits the wait. */
   async waitSettled(key: Key, { signal }: { signal?: AbortSignal } = {}): Promise<InclusionStatus> {
     for (;;) {
-      const status = await this.inclusion(key, { signal, timeoutMs: Infinity });
+      const status = await this.#lookUp(key, { signal, timeoutMs: Infinity });
       if (status?.stage === "settled") return status;
       await sleep(POLL_MS, signal);
     }
@@ -259,7 +263,7 @@ export class Ledger {
     for (const options = { signal, timeoutMs: Infinity }; ; await sleep(POLL_MS, signal)) {
       // Asked first, so that the look-up sees at least what this round settled.
       const round = await this.finalRound(options);
-      const status = await this.inclusion(id, options).catch(async (error: unknown) => {
+      const status = await this.#lookUp(id, options).catch(async (error: unknown) => {
         // Ids are forgotten sooner than headers.
         if (!(error instanceof Refusal && error.code === "pruned")) throw error;
         const [proof] = await this.settle([preconfirmation], options);
@@ -571,23 +575,14 @@ export class Ledger {
     throw answer.refusal;
   }
 
-  #ask(key: Key, path: string, alsoFinal: Code, options: CallOptions, transaction?: Transaction) {
-    return this.#call(alsoFinal, options, (url, signal) => {
-      const serving = open(url, path, signal, transaction)
-        .then(readJson)
-        .then((body) => this.#verified(key, body, url, signal));
-      return this.#node && typeof key === "string"
-        ? orFromContract(serving, this.#node, key, signal)
-        : serving;
-    });
-  }
-
-  async #verified(
+  async #served(
     key: Key,
-    body: Json,
     url: string,
+    path: string,
     signal: AbortSignal,
+    transaction?: Transaction,
   ): Promise<InclusionStatus> {
+    const body = await readJson(await open(url, path, signal, transaction));
     const stage = body.stage as Stage;
     ensure(Object.hasOwn(PROOFS, stage), "malformed", "the stage is not known");
     const verify: Verify = PROOFS[stage];
@@ -640,10 +635,12 @@ async function orFromContract(
   signal: AbortSignal,
 ): Promise<InclusionStatus> {
   const ignore = () => undefined;
-  const served = await within(FOLLOWER_HEAD_START_MS, serving.catch(ignore));
-  if (served?.stage.startsWith("settled")) return served;
+  const early = await within(FOLLOWER_HEAD_START_MS, serving.catch(ignore));
+  if (early?.stage.startsWith("settled")) return early;
   // A node may have dropped the round's events, which the follower's proof does not need.
   const forced = await node.forced(id, signal).catch(ignore);
+  const served = await within(0, serving.catch(ignore));
+  if (served?.stage.startsWith("settled")) return served;
   if (!forced) return serving;
   if (!forced.isSuperseded) {
     if (forced.proof) return { stage: "settled_ahead", ...forced.proof };

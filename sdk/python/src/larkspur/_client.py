@@ -467,16 +467,15 @@ class Client:
         """
         if not self._node or isinstance(key, Position):
             return await self._served_inclusion(key)
-        serving, served, forced = asyncio.create_task(self._served_inclusion(key)), None, None
+        serving, forced = asyncio.create_task(self._served_inclusion(key)), None
         try:
-            if (await asyncio.wait([serving], timeout=_FOLLOWER_HEAD_START_S))[0]:
+            await asyncio.wait([serving], timeout=_FOLLOWER_HEAD_START_S)
+            if not isinstance(_answer_so_far(serving), SettlementProof | ForcedProof):
+                # A node may have dropped the events, which the follower's proof does not need.
                 with suppress(Refusal):
-                    served = serving.result()
-            if isinstance(served, SettlementProof | ForcedProof):
+                    forced = await self._node.forced(key)
+            if isinstance(served := _answer_so_far(serving), SettlementProof | ForcedProof):
                 return served
-            # A node may have dropped the round's events, which the follower's proof does not need.
-            with suppress(Refusal):
-                forced = await self._node.forced(key)
             if forced and not forced.is_superseded:
                 return forced.proof or served
             if (served := await serving) is None and forced:
@@ -829,6 +828,12 @@ def _request(key: bytes | Position) -> common_pb2.LookupRequest:
 
 def _require_about(proof: InclusionStatus, key: bytes | Position) -> None:
     require(key in (proof.id, proof.position), "mismatch", "it proves something else")
+
+
+def _answer_so_far(call: asyncio.Task[T]) -> T | None:
+    with suppress(Refusal):
+        return call.result() if call.done() else None
+    return None
 
 
 def _is_absent(refusal: Refusal) -> bool:
