@@ -141,17 +141,17 @@ async def test_a_follower_cannot_withhold_a_forced_proof(chain, monkeypatch, lie
                 assert await client.verify(proof.encoded) == proof
 
 
-async def test_a_search_that_a_provider_finds_too_wide_is_halved_and_not_repeated(
-    chain, monkeypatch
-):
-    refused = []
+async def wide_searches(chain, monkeypatch, refusals):
+    """The searches of several blocks for one forced proof, if a provider refuses the first ones."""
+    searches = []
 
     def post_with_a_limit(node, body, post=EthereumNode._post):
         if '"eth_getLogs"' in body:
             (wanted,) = json.loads(body)["params"]
             if wanted["fromBlock"] != wanted["toBlock"]:
-                refused.append(body)
-                return b'{"error": {"code": -32005, "message": "limit exceeded"}}'
+                searches.append(body)
+                if len(searches) <= refusals:
+                    return b'{"error": {"code": -32005, "message": "limit exceeded"}}'
         return post(node, body)
 
     exit_ = KEY.sign(chain.committee, b"exit", ledger_only=True)
@@ -161,8 +161,18 @@ async def test_a_search_that_a_provider_finds_too_wide_is_halved_and_not_repeate
         await client.wait_settled(exit_.id)
         monkeypatch.setattr(EthereumNode, "_post", post_with_a_limit)
         assert (await client._node.forced(exit_.id)).proof.id == exit_.id
-    assert refused
-    assert len(refused) == len(set(refused))
+    return searches
+
+
+async def test_the_halves_of_a_search_that_is_too_wide_are_not_repeated(chain, monkeypatch):
+    whole, *later = await wide_searches(chain, monkeypatch, float("inf"))
+    halves = [it for it in later if it != whole]
+    assert len(halves) == len(set(halves))
+
+
+async def test_a_search_that_meets_a_limit_on_the_rate_is_repeated_whole(chain, monkeypatch):
+    searches = await wide_searches(chain, monkeypatch, 2)
+    assert searches == searches[:1] * 3
 
 
 async def test_a_settlement_proof_that_comes_while_the_contract_is_read_is_preferred(

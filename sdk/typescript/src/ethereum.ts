@@ -237,6 +237,7 @@ export class EthereumNode {
     first: number,
     last: number,
     signal: AbortSignal,
+    isHalf = false,
   ): Promise<Uint8Array[]> {
     const [fromBlock, toBlock] = [first, last].map((it) => `0x${it.toString(16)}`);
     const filter = {
@@ -246,15 +247,16 @@ export class EthereumNode {
       toBlock,
     };
     try {
-      const waitedOut = first < last ? [TOO_MANY_REQUESTS] : undefined;
+      // No pause helped the whole range, so that limit is not on the rate.
+      const waitedOut = isHalf && first < last ? [TOO_MANY_REQUESTS] : undefined;
       const events = (await this.#ask("eth_getLogs", [filter], signal, waitedOut)) as Json[];
       return events.map(({ data }) => hexToBytes(String(data).slice(2)));
     } catch (error) {
       if (!(error instanceof Refusal) || signal.aborted || !(first < last)) throw error;
     }
     const middle = Math.floor((first + last) / 2);
-    const earlier = await this.#events(topic, round, first, middle, signal);
-    return earlier.concat(await this.#events(topic, round, middle + 1, last, signal));
+    const earlier = await this.#events(topic, round, first, middle, signal, true);
+    return earlier.concat(await this.#events(topic, round, middle + 1, last, signal, true));
   }
 
   async #block(tag: string, signal: AbortSignal): Promise<Json> {

@@ -101,14 +101,15 @@ test("a follower cannot withhold a forced proof", async (t) => {
   await Promise.all(urls.slice(1).map(prove));
 });
 
-test("a search that a provider finds too wide is halved, and not repeated", async (t) => {
-  const refused = [];
+/** The searches of several blocks for one forced proof, if a provider refuses the first `refusals`. */
+async function wideSearches(t, refusals) {
+  const searches = [];
   const withALimit = async (response) => {
     const { method, params } = await json(response.req);
-    if (method !== "eth_getLogs" || params[0].fromBlock === params[0].toBlock)
-      return answers(await ask(method, ...params))(response);
-    refused.push(JSON.stringify(params));
-    answers({ error: { code: -32005, message: "limit exceeded" } })(response);
+    const isWide = method === "eth_getLogs" && params[0].fromBlock !== params[0].toBlock;
+    const isRefused = isWide && searches.push(JSON.stringify(params)) <= refusals;
+    const error = { code: -32005, message: "limit exceeded" };
+    answers(isRefused ? { error } : await ask(method, ...params))(response);
   };
   const { urls } = await serve(t, withALimit, refuses("not_found"));
   const exit = signExit();
@@ -116,8 +117,19 @@ test("a search that a provider finds too wide is halved, and not repeated", asyn
   await ledger.waitFate(exit);
   const limited = new Ledger(committee, urls[1], { ethereumUrl: urls[0] });
   assert.equal((await limited.waitFate(exit, { signal: t.signal })).status, "settled");
-  assert.ok(refused.length > 0);
-  assert.deepEqual(refused, [...new Set(refused)]);
+  return searches;
+}
+
+test("the halves of a search that a provider finds too wide are not repeated", async (t) => {
+  const searches = await wideSearches(t, Infinity);
+  const halves = searches.filter((it) => it !== searches[0]);
+  assert.ok(searches.length > 0);
+  assert.deepEqual(halves, [...new Set(halves)]);
+});
+
+test("a search that meets a limit on the rate is repeated whole", async (t) => {
+  const searches = await wideSearches(t, 2);
+  assert.deepEqual(searches, Array(3).fill(searches[0]));
 });
 
 test("a slow follower's settlement proof is waited for, though the contract has a forced one", async (t) => {

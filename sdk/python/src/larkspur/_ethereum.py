@@ -189,11 +189,14 @@ class EthereumNode:
                 return found
         raise Refusal("unreachable", f"the Ethereum node lacks the event of round {round_}")
 
-    async def _events(self, topic: str, round_: int, first: int, last: int) -> list[bytes]:
+    async def _events(
+        self, topic: str, round_: int, first: int, last: int, *, is_half: bool = False
+    ) -> list[bytes]:
         """The data of a round's events in these blocks. Providers limit the range of a search."""
         wanted = {"address": self._contract.address, "topics": [topic, f"0x{round_:064x}"]}
         blocks = {"fromBlock": hex(first), "toBlock": hex(last)}
-        waited_out = (HTTPStatus.TOO_MANY_REQUESTS,) if first < last else _RATE_LIMITS
+        # No pause helped the whole range, so that limit is not on the rate.
+        waited_out = (HTTPStatus.TOO_MANY_REQUESTS,) if is_half and first < last else _RATE_LIMITS
         try:
             events = await self._ask("eth_getLogs", wanted | blocks, waited_out=waited_out)
             return [bytes.fromhex(event["data"][2:]) for event in events]
@@ -203,8 +206,8 @@ class EthereumNode:
             if first >= last:
                 raise
         middle = (first + last) // 2
-        earlier = await self._events(topic, round_, first, middle)
-        return earlier + await self._events(topic, round_, middle + 1, last)
+        earlier = await self._events(topic, round_, first, middle, is_half=True)
+        return earlier + await self._events(topic, round_, middle + 1, last, is_half=True)
 
     async def _block(self, tag: str) -> _Block:
         block = await self._ask("eth_getBlockByNumber", tag, False)
