@@ -7,7 +7,7 @@ use std::{
 };
 
 use larkspur_base::{BaseLedger, Finding, LastPosted, MEMBER_PAUSE, Monitor};
-use larkspur_proof::{Committee, MemberId};
+use larkspur_proof::{CertifiedHeader, ClosingProof, Committee, MemberId};
 use larkspur_protocol::Event;
 use larkspur_store::Reader;
 use parking_lot::Mutex;
@@ -66,6 +66,15 @@ impl StandbyAnswer {
                 );
             }
         }
+    }
+
+    /// Whether there is an answer that shows nothing beyond `closing`. A member that has that proof
+    /// catches up to it anyway, so the answer's header need not reach its replica.
+    pub fn is_covered_by(&self, closing: &ClosingProof) -> bool {
+        let last = closing.header();
+        let is_covered =
+            |it: &CertifiedHeader| it.header.epoch <= last.epoch && it.header.height <= last.height;
+        self.0.lock().as_ref().is_some_and(|answer| answer.header.as_ref().is_none_or(is_covered))
     }
 
     /// What to give a new replica, before any newer answer. That nothing was posted may no longer be so.

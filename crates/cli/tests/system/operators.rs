@@ -525,9 +525,8 @@ fn write_release(path: &Path, version: u32) {
     fs::set_permissions(path, fs::Permissions::from_mode(0o755)).unwrap();
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn members_that_all_become_their_next_binary_at_once_need_no_ledger() {
-    let mut stage = Stage::start(committee_of(4)).await;
+/// Gives every member a `next_binary`, and returns the protocol that it speaks.
+async fn stage_the_next_release(stage: &mut Stage) -> u32 {
     let (dir, next) = (&stage.cluster.layout().dir().to_owned(), protocol() + 1);
     write_release(&dir.join("next"), next);
     for member in stage.everyone().iter() {
@@ -535,6 +534,14 @@ async fn members_that_all_become_their_next_binary_at_once_need_no_ledger() {
         kill_process(stage.pid(member), Signal::HUP).unwrap();
         until("it has reloaded", async || stage.log(member).contains("reloaded")).await;
     }
+    next
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn members_that_all_become_their_next_binary_at_once_need_no_ledger() {
+    let mut stage = Stage::start(committee_of(4)).await;
+    let dir = &stage.cluster.layout().dir().to_owned();
+    let next = stage_the_next_release(&mut stage).await;
     sign(dir, &FOUNDERS, &plan(dir, &format!("--protocol {next}")).await).await;
     stage.cluster.kill_ledger().await;
     run(dir, "epoch submit plan.lkpl").await;
@@ -692,19 +699,32 @@ async fn a_joiner_signs_though_the_log_stands_still_for_a_moment() {
     assert!(process.wait().await.unwrap().success(), "{:?}", lines.next_line().await);
 }
 
-/// Three joiners that have signed a plan to replace three founders.
-async fn joiners_with_a_plan(stage: &Stage) -> Vec<(Joiner, Child)> {
-    let dir = stage.cluster.layout().dir();
-    let (mut joiners, mut changes) = (Vec::new(), Vec::new());
-    for (name, leaver) in ["a", "b", "c"].into_iter().zip(FOUNDERS) {
-        let joiner = Joiner::set_up(stage, name).await;
+/// Three spares that have caught up.
+async fn spares(stage: &Stage, next_binary: Option<PathBuf>) -> Vec<(Joiner, Child)> {
+    let mut joiners = Vec::new();
+    for name in ["a", "b", "c"] {
+        let mut joiner = Joiner::set_up(stage, name).await;
+        joiner.configure(|config| config.next_binary = next_binary.clone());
         let process = joiner.start();
         until_readyz_says(&joiner.config, "standby").await;
         joiners.push((joiner, process));
+    }
+    joiners
+}
+
+/// All sign a plan in which the spares replace three founders.
+async fn sign_them_in(dir: &Path, mut changes: Vec<String>) {
+    for (name, leaver) in ["a", "b", "c"].into_iter().zip(FOUNDERS) {
         changes.push(format!("--replace {leaver}={name}/entry.json"));
     }
     let digest = plan(dir, &changes.join(" ")).await;
     sign(dir, &[&FOUNDERS[..], &["a", "b", "c"]].concat(), &digest).await;
+}
+
+/// Three joiners that have signed a plan to replace three founders.
+async fn joiners_with_a_plan(stage: &Stage) -> Vec<(Joiner, Child)> {
+    let joiners = spares(stage, None).await;
+    sign_them_in(stage.cluster.layout().dir(), Vec::new()).await;
     joiners
 }
 
@@ -717,12 +737,9 @@ async fn until_they_are_in_sync(joiners: &[(Joiner, Child)]) {
     }
 }
 
-/// Their restarts lose the nonces in the plan (N8), so only what they heard in standby informs them (R19).
-#[tokio::test(flavor = "multi_thread")]
-async fn joiners_that_restarted_after_signing_take_over_while_the_ledger_is_down() {
-    let mut stage = Stage::start(committee_of(4)).await;
+/// Restarts the joiners, waits until each has heard from the ledger, kills that, and submits the plan.
+async fn take_over_after_restarts(stage: &mut Stage, mut joiners: Vec<(Joiner, Child)>) {
     let dir = &stage.cluster.layout().dir().to_owned();
-    let mut joiners = joiners_with_a_plan(&stage).await;
     for (joiner, process) in &mut joiners {
         process.kill().await.unwrap();
         let log = dir.join(format!("logs/{}.log", joiner.name));
@@ -735,6 +752,42 @@ async fn joiners_that_restarted_after_signing_take_over_while_the_ledger_is_down
     // It is refused until the joiners have caught up and linked again.
     let is_taken = async || larkspur(dir, "epoch submit plan.lkpl").await.0 == 0;
     until("the plan is taken", is_taken).await;
+    until_they_are_in_sync(&joiners).await;
+}
+
+/// Their restarts lose the nonces in the plan (N8), so only what they heard in standby informs them (R19).
+#[tokio::test(flavor = "multi_thread")]
+async fn joiners_that_restarted_after_signing_take_over_while_the_ledger_is_down() {
+    let mut stage = Stage::start(committee_of(4)).await;
+    let joiners = joiners_with_a_plan(&stage).await;
+    take_over_after_restarts(&mut stage, joiners).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn joiners_that_heard_from_the_ledger_in_standby_stay_informed_in_their_next_binary() {
+    let mut stage = Stage::start(committee_of(4)).await;
+    let dir = &stage.cluster.layout().dir().to_owned();
+    let next = stage_the_next_release(&mut stage).await;
+    let joiners = spares(&stage, Some(dir.join("next"))).await;
+    sign_them_in(dir, vec![format!("--protocol {next}")]).await;
+    take_over_after_restarts(&mut stage, joiners).await;
+}
+
+/// These processes never hear from the ledger, so only their nonces in the plan inform them (N8).
+#[tokio::test(flavor = "multi_thread")]
+async fn joiners_that_accepted_the_plan_stay_informed_in_their_next_binary() {
+    let mut stage = Stage::start(committee_of(4)).await;
+    let dir = &stage.cluster.layout().dir().to_owned();
+    let next = stage_the_next_release(&mut stage).await;
+    let mut joiners = spares(&stage, Some(dir.join("next"))).await;
+    stage.cluster.kill_ledger().await;
+    for (joiner, process) in &mut joiners {
+        process.kill().await.unwrap();
+        *process = joiner.start();
+        until_readyz_says(&joiner.config, "standby").await;
+    }
+    sign_them_in(dir, vec![format!("--protocol {next}")]).await;
+    run(dir, "epoch submit plan.lkpl").await;
     until_they_are_in_sync(&joiners).await;
 }
 
@@ -764,4 +817,22 @@ async fn a_plan_waits_for_joiners_that_restarted_while_the_ledger_was_down() {
 
     stage.cluster.heal_all().await.unwrap();
     until_they_are_in_sync(&joiners).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the later plan was refused")]
+async fn known_issue_a_plan_that_waits_blocks_every_other_plan() {
+    let stage = Stage::start(committee_of(4)).await;
+    let dir = stage.cluster.layout().dir();
+    for (_, mut process) in joiners_with_a_plan(&stage).await {
+        process.kill().await.unwrap();
+    }
+    let waiting = Plan::from_bytes(fs::read(dir.join("plan.lkpl")).unwrap()).unwrap();
+    let answers = operator::submit(&waiting, &stage.cluster.committee().file().members).await;
+    assert!(answers.iter().all(Result::is_ok), "{answers:?}");
+
+    sign(dir, &FOUNDERS, &plan(dir, "").await).await;
+    let (exit_code, lines) = larkspur(dir, "epoch submit plan.lkpl").await;
+    assert!(exit_code != 4, "the later plan was refused: {lines:?}");
+    assert_eq!(exit_code, 0, "{lines:?}");
 }

@@ -217,6 +217,7 @@ impl Process<'_> {
                 // A leaver needs no later binary to see its last batch settled.
                 _ if protocol > upgrade::protocol() && (seat.is_some() || is_staged()) => {
                     upgrade::check_staged(&config, None, known.newest())?;
+                    self.inform_the_next_binary(&known);
                     return Err(RunError::Superseded(config.next_binary.unwrap_or_default()));
                 }
                 Some(_) if protocol < upgrade::protocol() => {
@@ -235,6 +236,16 @@ impl Process<'_> {
             };
             let Some(next) = next else { return Ok(()) };
             handover = next;
+        }
+    }
+
+    /// The next binary is told only whether this process is informed (R19). So this counts what
+    /// would have informed its next replica: its nonce in the closing block, or the ledger's answer.
+    fn inform_the_next_binary(&self, known: &Committees) {
+        let has_heard =
+            known.last_closing().is_some_and(|it| self.standby_answer.is_covered_by(it));
+        if has_heard || self.member.nonce.lock().is_first_start(known) {
+            self.member.informed.set();
         }
     }
 
