@@ -275,6 +275,24 @@ mod tests {
         }
     }
 
+    /// Joiners that have not heard from the ledger then wait for it (N8, R19).
+    #[test]
+    #[should_panic(expected = "a closing block without the nonces got a vote")]
+    fn known_issue_a_byzantine_leader_leaves_the_joiners_nonces_out_of_the_closing_block() {
+        let mut member = Member::leader_of(0);
+        let fixture = Fixture::new(member.cx.committee.size());
+        let next = fixture.successor(10..14, |_| ());
+        let mut plan = fixture.plan(&next, u64::MAX);
+        for (key, nonce) in next.identities.iter().zip(1..) {
+            plan.accept(&fixture.committee, key, nonce).unwrap();
+        }
+        let plan = Arc::new(plan);
+        member.cx.readiness.on_passed(&member.cx.clock, plan.clone());
+        // The fixture's blocks carry no nonces.
+        let votes = member.votes_for_block_with(0, Some(plan));
+        assert!(!votes, "a closing block without the nonces got a vote");
+    }
+
     #[test]
     fn a_vote_to_skip_k_members_needs_f_plus_one_plus_k_other_witnesses_and_the_leader_is_one() {
         // How many members list the leaders of which views, the views ended, and whether it votes.

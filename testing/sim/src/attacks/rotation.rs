@@ -96,6 +96,7 @@ impl Behavior for FalseComplaints {
             down: context.honest,
             suspected: context.honest,
             abstains_through: failed,
+            objects_to_plan: true,
         };
         context.broadcast(&Message::Complaint(complaint));
     }
