@@ -187,7 +187,7 @@ fn members_that_were_not_given_the_plan_cost_one_view_in_all() {
     assert_eq!((world.failed_views(), world.is_closed), (1, false));
     world.cannot_check.clear();
     // Only a leader that was given the plan proposes it.
-    world.run(rotation_ms());
+    world.run(2 * Tuning::default().term_ms + 1_000);
     assert!(world.is_closed, "the plan still waits");
 }
 

@@ -52,6 +52,12 @@ fn signing(operator: &str, digest: &str) -> String {
     format!("epoch sign plan.lkpl --config {operator}/member.toml --digest {digest}")
 }
 
+/// A plan is refused until joiners that have restarted have caught up and linked again.
+async fn submit_until_taken(dir: &Path, file: &str) {
+    let is_taken = async || larkspur(dir, &format!("epoch submit {file}")).await.0 == 0;
+    until("the plan is taken", is_taken).await;
+}
+
 async fn sign(dir: &Path, operators: &[&str], digest: &str) {
     for operator in operators {
         run(dir, &signing(operator, digest)).await;
@@ -318,7 +324,7 @@ async fn a_plan_that_another_has_submitted_meanwhile_is_not_called_refused() {
     kill_process(pid, Signal::STOP).unwrap();
     let _process = joiner.start();
     until_readyz_says(&joiner.config, "standby").await;
-    run(dir, "epoch submit signed.lkpl").await;
+    submit_until_taken(dir, "signed.lkpl").await;
     kill_process(pid, Signal::CONT).unwrap();
     let ended = first.wait_with_output().await.unwrap();
     assert!(ended.status.success(), "{ended:?}");
@@ -686,6 +692,8 @@ async fn a_joiner_signs_though_the_log_stands_still_for_a_moment() {
     until_readyz_says(&joiner.config, "standby").await;
     let digest = plan(&joiner.dir, "--add joiner/entry.json").await;
     stage.hit_all(Action::Pause).await;
+    // So that no batch which was on its way makes the joiner level again.
+    tokio::time::sleep(std::time::Duration::from_secs(3)).await;
     let readyz = async || http_get(joiner.config.admin_listen, "/readyz").await.unwrap_or_default();
     until("it counts as behind", async || readyz().await.contains("catching_up")).await;
 
@@ -749,9 +757,7 @@ async fn take_over_after_restarts(stage: &mut Stage, mut joiners: Vec<(Joiner, C
         until(heard, async || fs::read_to_string(&log).is_ok_and(|it| it.contains(heard))).await;
     }
     stage.cluster.kill_ledger().await;
-    // It is refused until the joiners have caught up and linked again.
-    let is_taken = async || larkspur(dir, "epoch submit plan.lkpl").await.0 == 0;
-    until("the plan is taken", is_taken).await;
+    submit_until_taken(dir, "plan.lkpl").await;
     until_they_are_in_sync(&joiners).await;
 }
 
@@ -787,7 +793,7 @@ async fn joiners_that_accepted_the_plan_stay_informed_in_their_next_binary() {
         until_readyz_says(&joiner.config, "standby").await;
     }
     sign_them_in(dir, vec![format!("--protocol {next}")]).await;
-    run(dir, "epoch submit plan.lkpl").await;
+    submit_until_taken(dir, "plan.lkpl").await;
     until_they_are_in_sync(&joiners).await;
 }
 
