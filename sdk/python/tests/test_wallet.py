@@ -389,7 +389,9 @@ async def test_an_old_copy_finds_in_the_log_what_it_lacks(it, tmp_path, was_used
 
 @pytest.mark.parametrize("is_snapshot", [False, True])
 async def test_one_senders_payments_hide_nothing_from_another(it, is_snapshot):
-    dir, other = Path(shutil.copytree(it.dir, f"{it.dir}-copy")), SenderKey.generate()
+    other = SenderKey.generate()
+    assert isinstance(await outcome(Wallet(it.client, other, it.dir).pay, "1", b"1"), Paid)
+    dir = Path(shutil.copytree(it.dir, f"{it.dir}-copy"))
     paid = [(await outcome(it.wallet.pay, key, b"1")).transaction for key in "kcd"]
     if is_snapshot:
         (it.dir / "tally").write_bytes((dir / "tally").read_bytes())
@@ -406,6 +408,33 @@ async def test_one_senders_payments_hide_nothing_from_another(it, is_snapshot):
         (await outcome(Wallet(it.client, KEY, dir).pay, key, b"1")).transaction for key in "kd"
     ]
     assert [again[0], cancelled.transaction, again[1]] == paid
+
+
+async def test_tills_from_one_image_keep_their_own_payments(it):
+    dir, other = Path(shutil.copytree(it.dir, f"{it.dir}-copy")), SenderKey.generate()
+    paid = [(await outcome(it.wallet.pay, key, b"1")).transaction for key in "kcd"]
+    await shorten_search(it.client, dir, other)
+    second = Wallet(it.client, other, dir)
+    assert await outcome(second.cancel, "c") == Cancelled()
+    assert (await outcome(second.pay, "k", b"1")).transaction.sender == other.public
+    assert (await outcome(Wallet(it.client, KEY, dir).pay, "d", b"1")).transaction == paid[2]
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.RaisesExc(AssertionError, match="it was paid"))
+async def test_known_issue_an_unused_backup_misses_another_senders_payments(it):
+    dir, other = Path(shutil.copytree(it.dir, f"{it.dir}-copy")), SenderKey.generate()
+    assert isinstance(await outcome(it.wallet.pay, "k", b"1"), Paid)
+    await shorten_search(it.client, dir, other)
+    assert await outcome(Wallet(it.client, other, dir).cancel, "k") != Cancelled(), "it was paid"
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.RaisesExc(AssertionError, match="another till's"))
+async def test_known_issue_tills_from_a_used_wallet_take_each_others_payments(it):
+    assert isinstance(await outcome(it.wallet.pay, "1", b"1"), Paid)
+    dir, other = Path(shutil.copytree(it.dir, f"{it.dir}-copy")), SenderKey.generate()
+    assert isinstance(await outcome(it.wallet.pay, "k", b"1"), Paid)
+    await shorten_search(it.client, dir, other)
+    assert await outcome(Wallet(it.client, other, dir).cancel, "k") == Cancelled(), "another till's"
 
 
 async def test_a_stranger_who_copies_a_salt_takes_no_key(it):

@@ -38,6 +38,8 @@ export { WalletError, type WalletStore };
 const MAX_KEY_BYTES = 100;
 /** This many attempts are read to choose the start of a search, even after the deadline. */
 const MIN_ATTEMPTS_READ = 100;
+/** The wallet was copied before its first attempt, so others may have begun from the same directory. */
+const UNUSED = "unused";
 const MARK_TEXT = utf8ToBytes("\n");
 const CANCELLED = utf8ToBytes("cancelled\n");
 /** Before a refused transaction is sent again, and before the ledger is first asked for its fate. */
@@ -289,17 +291,20 @@ export class Wallet {
     }
   }
 
-  /** The first transaction with this key's digest that any search has found. */
+  /** The first transaction with this key's digest that any search has found, and that is no other wallet's. */
   async #found(digest: bigint): Promise<Uint8Array | undefined> {
     for (let number = 0; ; number++) {
       const name = `${foundStem(digest)}.${number}`;
       const saved = await this.#store.read(name);
       if (!saved) return undefined;
       if (!hasChecksum(saved)) throw damaged(name);
-      const found = new RegExp(`${digestText(digest)} (.*)`).exec(
-        new TextDecoder().decode(saved),
-      )?.[1];
-      if (found !== undefined) return fromHex(found);
+      const prefix = `${digestText(digest)} `;
+      for (const line of new TextDecoder().decode(saved).split("\n")) {
+        if (!line.startsWith(prefix)) continue;
+        const found = fromHex(line.slice(prefix.length));
+        if (!(await this.#store.read(UNUSED))) return found;
+        if (this.#decode(name, found)?.sender === this.#sender.publicKey) return found;
+      }
     }
   }
 
@@ -319,10 +324,14 @@ export class Wallet {
 
   /**
    * The latest expiry of a payment that was proved while the directory lacked none. An earlier one only
-   * lengthens the search, so it stops reading when the call ends.
+   * lengthens the search, so it stops reading when the call ends. It records if there is none because the
+   * directory was never used.
    */
   async #lastWholeMs(identity: Identity, signal: AbortSignal): Promise<number> {
     const [names, { salts }] = [new Set(await this.#store.names()), identity];
+    if (![...names].some((it) => ATTEMPT.test(it))) {
+      await this.#store.create(UNUSED, new Uint8Array());
+    }
     let [newestMs, read] = [0, 0];
     // Before its owner removed the tally, it may have paid as an unnoticed copy.
     const origins = [...names].flatMap((it) =>

@@ -604,6 +604,7 @@ for (const isSnapshot of [false, true]) {
   const kind = isSnapshot ? "snapshot" : "backup";
   test(`one sender's payments hide nothing from another, in a ${kind}`, async () => {
     const [original, other, paid] = [await newDirectory(), new Sender(), {}];
+    await paidId(() => new Wallet(client, other, original, { ledger }).pay("1", "1"));
     const [old, wallet] = [copyOf(original), new Wallet(client, sender, original, { ledger })];
     for (const key of "kcd") paid[key] = await paidId(() => wallet.pay(key, "1"));
     if (isSnapshot) execSync(`cat ${old}/tally > tally && rm 6?.*`, { cwd: original });
@@ -617,6 +618,18 @@ for (const isSnapshot of [false, true]) {
     for (const key of "kd") assert.equal(await paidId(() => own.pay(key, "1")), paid[key]);
   });
 }
+
+test("tills from one image keep their own payments", async () => {
+  const [original, other, paid] = [await newDirectory(), new Sender(), {}];
+  const [dir, first] = [copyOf(original), new Wallet(client, sender, original, { ledger })];
+  for (const key of "kcd") paid[key] = await paidId(() => first.pay(key, "1"));
+  const [gap, fromMs] = await beginSearch(other, dir);
+  writeLine(gap, `${fromMs} ${Date.now() + 1_000}\n`);
+  const [second, own] = [other, sender].map((it) => new Wallet(client, it, dir, { ledger }));
+  assert.notEqual(await paidId(() => second.pay("k", "1")), paid.k);
+  assert.equal((await second.cancel("c")).status, "cancelled");
+  assert.equal(await paidId(() => own.pay("d", "1")), paid.d);
+});
 
 describe("an old copy finds in the log what it lacks", { concurrency: 3 }, () => {
   const backup = "rm -r w && cp -a old w";

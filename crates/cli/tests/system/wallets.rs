@@ -355,10 +355,11 @@ async fn one_senders_payments_hide_nothing_from_another() {
         let dir = TempDir::new().unwrap();
         let path = dir.path().join("wallet");
         Wallet::create(&path).unwrap();
-        shell(&dir, "cp -a wallet old");
         let open = |key| Wallet::open(stage.client.clone(), key, &path).unwrap();
         let (own, others) = (open(key()), open(SecretKey::from_seed(&[8; 32])));
         let pay = async |by: &Wallet, key| paid_id(outcome(async || by.pay(key, b"1").await).await);
+        pay(&others, "1").await;
+        shell(&dir, "cp -a wallet old");
         let [k, c, d] = [pay(&own, "k").await, pay(&own, "c").await, pay(&own, "d").await];
         shell(&dir, restore);
 
@@ -372,6 +373,22 @@ async fn one_senders_payments_hide_nothing_from_another() {
         assert_eq!([pay(&own, "k").await, pay(&own, "d").await], [k, d], "paid twice");
     }))
     .await;
+}
+
+#[tokio::test]
+async fn tills_from_one_image_keep_their_own_payments() {
+    let (stage, dir) = (&chosen_network().await, TempDir::new().unwrap());
+    Wallet::create(dir.path().join("first")).unwrap();
+    shell(&dir, "cp -a first wallet");
+    let open = |key, name| Wallet::open(stage.client.clone(), key, dir.path().join(name)).unwrap();
+    let (first, second) = (open(key(), "first"), open(SecretKey::from_seed(&[8; 32]), "wallet"));
+    let pay = async |by: &Wallet, key| paid_id(outcome(async || by.pay(key, b"1").await).await);
+    let [k, _, d] = [pay(&first, "k").await, pay(&first, "c").await, pay(&first, "d").await];
+    let (gap, from_ms) = begin_search(stage, &second, &dir).await;
+    write_line(gap, format!("{from_ms} {}\n", unix_ms() + 2_000));
+    assert!(matches!(outcome(async || second.cancel("c").await).await, Payment::Cancelled));
+    assert_ne!(pay(&second, "k").await, k);
+    assert_eq!(pay(&open(key(), "wallet"), "d").await, d, "paid twice");
 }
 
 fn paid_id(payment: Payment) -> TxId {

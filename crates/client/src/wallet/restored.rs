@@ -6,7 +6,7 @@ use std::{
 };
 
 use larkspur_api::{Code, Refusal};
-use larkspur_proof::Transaction;
+use larkspur_proof::{Transaction, codec::Codec};
 use tokio::time::{Instant, timeout_at};
 
 use super::{
@@ -19,6 +19,8 @@ use crate::{certificates::off_thread, network::now_ms, salts::Salts};
 
 /// This many attempts are read to choose the start of a search, even after the deadline.
 const MIN_ATTEMPTS_READ: usize = 100;
+/// The wallet was copied before its first attempt, so others may have begun from the same directory.
+const UNUSED: &str = "unused";
 
 /// Finds are grouped, so that a search writes few files, and a payment reads few of the finds.
 fn found_stem(digest: u64) -> String {
@@ -79,7 +81,8 @@ impl Wallet {
         Ok(())
     }
 
-    /// The first transaction with this key's digest that any search has found.
+    /// The first transaction with this key's digest that any search has found, and that is no other
+    /// wallet's.
     pub(super) async fn found(&self, digest: u64) -> io::Result<Option<Vec<u8>>> {
         let prefix = format!("{digest:016x} ");
         for number in 0.. {
@@ -89,10 +92,14 @@ impl Wallet {
                 return Err(damaged(&self.files.path_of(&name)));
             }
             let text = String::from_utf8_lossy(&saved);
-            if let Some(found) = text.lines().find_map(|it| it.strip_prefix(&prefix)) {
-                return hex::decode(found)
-                    .map(Some)
-                    .map_err(|_| damaged(&self.files.path_of(&name)));
+            for line in text.lines().filter_map(|it| it.strip_prefix(&prefix)) {
+                let found = hex::decode(line).ok().and_then(|it| Transaction::from_bytes(it).ok());
+                let found = found.ok_or_else(|| damaged(&self.files.path_of(&name)))?;
+                if found.sender() == self.sender.public()
+                    || self.files.read(UNUSED).await?.is_none()
+                {
+                    return Ok(Some(found.to_bytes()));
+                }
             }
         }
         Ok(None)
@@ -147,9 +154,13 @@ impl Wallet {
     }
 
     /// The latest expiry of a payment that was proved while the directory lacked none. An earlier
-    /// one only lengthens the search, so it stops reading at the deadline.
+    /// one only lengthens the search, so it stops reading at the deadline. It records if there is none
+    /// because the directory was never used.
     async fn last_whole_ms(&self, identity: &Identity, deadline: Instant) -> io::Result<u64> {
         let (names, salts) = (BTreeSet::from_iter(self.files.names().await?), identity.salts());
+        if !names.iter().any(|it| parse_name(it).is_some()) {
+            self.files.create(UNUSED, b"").await?;
+        }
         let mut newest_ms = None;
         // Before its owner removed the tally, it may have paid as an unnoticed copy.
         let is_unsearched = |origin| !names.contains(&format!("copy.{origin}.whole"));

@@ -23,6 +23,8 @@ from ._verifier import Paid
 _MAX_KEY_BYTES = 100
 # This many attempts are read to choose the start of a search, even after the deadline.
 _MIN_ATTEMPTS_READ = 100
+# The wallet was copied before its first attempt, so others may have begun from the same directory.
+_UNUSED = "unused"
 _CANCELLED = b"cancelled\n"
 # Before a refused transaction is sent again, and before the ledger is first asked for its fate.
 _PAUSE_S = 1.0
@@ -239,13 +241,17 @@ class Wallet:
                 number += 1
 
     def _found(self, digest: int) -> bytes | None:
-        """The first transaction with this key's digest that any search has found."""
+        """The first transaction with this key's digest that was found, and is no other wallet's."""
         number = 0
         while (saved := self._files.read(name := f"{_found_stem(digest)}.{number}")) is not None:
             if not has_checksum(saved):
                 raise DamagedWallet(f"{self._files.path / name} is damaged")
-            if match := re.search(b"%016x (.*)" % digest, saved):
-                return bytes.fromhex(match[1].decode())
+            for line in re.findall(b"%016x (.*)" % digest, saved):
+                found = bytes.fromhex(line.decode())
+                if self._files.read(_UNUSED) is None or (
+                    (it := self._decode(name, found)) and it.sender == self._sender.public
+                ):
+                    return found
             number += 1
         return None
 
@@ -276,8 +282,11 @@ class Wallet:
         """The latest expiry of a payment that was proved while the directory lacked none.
 
         An earlier one only lengthens the search, so it stops reading when the call `ends`.
+        It records if there is none because the directory was never used.
         """
         names, salts, newest_ms = set(self._files.names()), identity.salts, 0
+        if not any(map(_ATTEMPT.fullmatch, names)):
+            self._files.create(_UNUSED, b"")
         # Before its owner removed the tally, it may have paid as an unnoticed copy.
         origins = (it.removeprefix(REMOVED) for it in names if it.startswith(REMOVED))
         if any(f"copy.{it}.whole" not in names for it in origins):
