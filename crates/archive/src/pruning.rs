@@ -137,16 +137,16 @@ impl PruningGate {
         let find = |(chunk, mut search): (Chunk, Option<_>)| async move {
             let is_settled = |state: &State| chunk.last() <= state.unneeded.settled;
             _ = self.state.subscribe().wait_for(is_settled).await;
-            let (mut pause, mut was_found) = (PAUSES[0], false);
+            let (mut pause, mut was_found, mut was_missed) = (PAUSES[0], false, false);
             loop {
                 if let Some(last) = own_header(chunk.last()).await {
                     self.until_due(&last).await;
                     let _read = reads.acquire().await;
                     if !archives.have(copies, (oldest, &last), reads_whole(chunk)).await {
-                        was_found = false;
+                        (was_found, was_missed) = (false, true);
                         self.update(|state| _ = state.missed.insert(last.height));
                     } else if std::mem::replace(&mut was_found, true) {
-                        return last;
+                        return (last, was_missed);
                     } else {
                         drop(search.take());
                         pause = SECOND_LOOK;
@@ -157,12 +157,19 @@ impl PruningGate {
             }
         };
         let confirm = async {
-            let chunks = stream::iter(self.first_unconfirmed(oldest).await.0..).then(take_turn);
-            let mut found = pin!(chunks.map(find).buffered(CHUNKS_BETWEEN_LOOKS));
+            let mut next = self.first_unconfirmed(oldest).await;
             loop {
-                let last = found.next().await.expect("the chunks never end");
-                self.note.write(last.height.0.to_be_bytes().into()).await;
-                self.confirm(&last);
+                let chunks = stream::iter(next.0..).then(take_turn);
+                let mut found = pin!(chunks.map(find).buffered(CHUNKS_BETWEEN_LOOKS));
+                while let Some((last, was_missed)) = found.next().await {
+                    self.note.write(last.height.0.to_be_bytes().into()).await;
+                    self.confirm(&last);
+                    next = next.next();
+                    // What was found behind it may have waited for days, and been lost since.
+                    if was_missed {
+                        break;
+                    }
+                }
             }
         };
         tokio::select! {

@@ -1,10 +1,10 @@
 //! What an archive must show before a member or the ledger prunes by it.
 
-use std::{fs, path::Path};
+use std::{cell::Cell, fs, path::Path, time::Duration};
 
 use larkspur_archive::{Access, Archive, Archives, Chunk, Location, Object, PruningGate, Unneeded};
 use larkspur_proof::{Height, Round};
-use tokio::sync::watch;
+use tokio::{sync::watch, time::sleep};
 
 use crate::stage::{Chain, Stage};
 
@@ -53,6 +53,39 @@ async fn a_chunk_that_was_missed_counts_only_after_two_good_looks_in_a_row() {
 async fn a_chunk_that_a_store_shows_only_once_is_not_pruned() {
     let looks = looks_until_confirmed(Object::Batches(Chunk(1)), &[true, false]).await;
     assert_eq!(looks, None, "one good look was enough");
+}
+
+#[tokio::test]
+async fn what_was_found_behind_a_missing_chunk_is_looked_for_again() {
+    let chain = Chain::of(64);
+    let (stage, gate) = (Stage::with(&chain).await, PruningGate::new(true, |_| ()));
+    let [first, second] = [0, 1].map(Chunk);
+    let good = stage.store.peek(Object::Batches(first)).await;
+    stage.store.poke(Object::Batches(first), None).await;
+    let (before_log_time_ms, before_expiry_ms) = (u64::MAX, u64::MAX);
+    gate.release(Unneeded { settled: second.last(), before_log_time_ms, before_expiry_ms });
+    let looks = Cell::new(0);
+    let own_header = async |height: Height| {
+        looks.set(looks.get() + u32::from(height == second.last()));
+        Some(chain.batches[height.0 as usize - 1].header().clone())
+    };
+    let until = async |holds: &dyn Fn() -> bool| {
+        while !holds() {
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    let play = async {
+        until(&|| looks.get() >= 2).await;
+        sleep(Duration::from_millis(200)).await;
+        stage.store.poke(Object::Batches(second), None).await;
+        stage.store.poke(Object::Batches(first), good).await;
+        until(&|| gate.awaited() == second.last() || gate.confirmed() == second.last()).await;
+    };
+    let archives = Archives::from_iter([stage.archive.clone()]);
+    tokio::select! {
+        never = gate.run((&archives, 1), Height(1), own_header, |_| false) => match never {},
+        () = play => assert_eq!(gate.confirmed(), first.last()),
+    }
 }
 
 /// Whether a node whose log begins at `oldest`, and that verifies the data, confirms that chunk.

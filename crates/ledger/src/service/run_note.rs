@@ -113,7 +113,9 @@ impl Service {
         };
         let (ledger, mut note) = (&self.ledger, file.note());
         let written = ledger.tip.borrow().written;
-        let is_lost = note.released == Position::default() || !file.is_original();
+        // The note of a run that signed nothing says nothing of directories that have.
+        let is_blank = note.released <= FIRST_SLOT && note.released < written;
+        let is_lost = is_blank || !file.is_original();
         if is_lost && ledger.disowned_through == Round(0) {
             self.writer.catch_up_if_note_is_lost()?;
         }

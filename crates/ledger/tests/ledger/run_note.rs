@@ -293,6 +293,26 @@ async fn known_issue_an_old_note_that_is_written_over_the_current_one_passes_for
 }
 
 #[tokio::test]
+#[cfg(target_os = "linux")]
+async fn the_note_of_a_run_that_signed_nothing_vouches_for_no_copy() {
+    let mut ledger = noting();
+    let note = ledger.file("run-note");
+    eventually("it keeps a note", async || fs::read(&note).unwrap().iter().any(|&it| it != 0))
+        .await;
+    ledger.stop();
+    let of_nothing = fs::read(&note).unwrap();
+    ledger.start().unwrap();
+    ledger.close().await;
+    ledger.stop();
+    let old = Snapshot::of(&ledger);
+    ledger.start().unwrap();
+    let second = ledger.close().await;
+    old.put_back(&mut ledger);
+    fs::write(note, of_nothing).unwrap();
+    assert_waits_for(&second, &mut ledger).await;
+}
+
+#[tokio::test]
 async fn a_move_before_the_first_release_needs_nobody() {
     let mut ledger = noting();
     let is_noted = || fs::read(ledger.file("run-note")).unwrap().iter().any(|&it| it != 0);
