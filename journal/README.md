@@ -832,6 +832,46 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [2193](2193-bug-two-more-copies-that-pay-again.md) Two more kinds of copy pay a key again.
 - [2160](2160-three-eased-fault-tests-are-strict-again.md) Three eased fault tests are strict again.
 - [2161](2161-the-combined-runs-reach-two-more-bugs.md) The combined runs reach two more bugs of 0.2.0.
+- [2200](2200-bug-a-python-client-hung-as-it-closed.md) A Python client hung as it closed.
+- [2201](2201-bug-in-a-restored-wallet-another-sender-paid-again.md) In a restored wallet, another sender paid a key again or cancelled it.
+- [2202](2202-bug-a-finished-attempt-hid-what-a-copy-lacked.md) An attempt that a copy finished hid what it lacked.
+- [2203](2203-bug-damage-to-identity-or-copy-paid-again.md) Damage to `identity` or to a `copy` file made a wallet pay again.
+- [2204](2204-bug-a-standby-that-has-searched-pays-again.md) A standby wallet that has searched pays a key again.
+- [2205](2205-bug-a-wallet-that-a-fast-clock-made-searched-too-late.md) A wallet that a fast clock made searched too late.
+- [2206](2206-bug-a-fast-clock-blocked-a-copy.md) A fast clock at a copy's first call blocked it for hours.
+- [2207](2207-bug-racing-calls-lengthened-every-later-search.md) Calls that raced for a removed tally lengthened every later search.
+- [2208](2208-a-review-of-a-mark-that-is-made-again.md) A review of a mark that is made again.
+- [2209](2209-bug-a-second-restore-brought-back-a-cancellation.md) A second restore brings back a cancellation.
+- [2220](2220-bug-a-wiped-member-refused-the-true-archive.md) A wiped member refused the true archive.
+- [2221](2221-bug-a-restart-made-a-stray-chunk-the-operators-word.md) A restart made a stray chunk the operator's word.
+- [2222](2222-bug-a-wiped-watcher-said-pruned-of-archived-batches.md) A wiped watcher said `pruned` of archived batches.
+- [2223](2223-bug-a-follower-said-internal-of-settled-transactions.md) A follower said `internal` of settled transactions.
+- [2224](2224-bug-all-members-pruned-what-a-store-showed-once.md) All members pruned a chunk that a store showed once.
+- [2225](2225-bug-two-halves-of-a-chunk-were-not-put-together.md) Two halves of a chunk were not put together.
+- [2226](2226-two-leads-about-empty-logs.md) Two leads about empty logs.
+- [2240](2240-bug-replacing-both-directories-lost-unplaced-transactions.md) Replacing both directories in turn lost a backup's last transactions.
+- [2241](2241-bug-a-retired-directory-signed-again.md) A retired directory signed again once the run note was lost.
+- [2242](2242-bug-an-old-note-passed-for-the-current-one.md) An old run note that was put back passed for the current one.
+- [2243](2243-bug-a-hard-link-to-the-note-stopped-the-start.md) A hard link to the run note stopped the start.
+- [2244](2244-bug-a-restore-discarded-signed-rounds.md) A restore discarded signed rounds, and signed them again.
+- [2245](2245-bug-a-member-blamed-a-clock-that-was-right.md) A member blamed a clock that was right.
+- [2246](2246-bug-an-emptied-store-was-reported-as-damaged.md) A store that the ledger had emptied was reported as damaged.
+- [2247](2247-bug-a-restore-failed-on-lost-headers-without-their-tree.md) A restore failed on lost headers without their tree.
+- [2248](2248-bug-a-burst-made-a-member-forget-a-predecessor.md) A burst made a member forget a predecessor in its own queue.
+- [2249](2249-bug-an-expired-repeat-is-refused-as-overloaded.md) An expired repeat is refused as overloaded.
+- [2250](2250-bug-a-restore-dropped-receipts-while-batches-awaited-repair.md) A restore dropped forced transactions while batches awaited repair.
+- [2260](2260-bug-a-test-outwaited-the-archivers-backoff.md) A test's deadline depended on how far the archiver had backed off.
+- [2261](2261-bug-signing-failed-during-a-short-stall.md) A joiner could not sign during a stall of three seconds.
+- [2280](2280-bug-a-starved-flooder-failed-its-test.md) A starved flooder failed its test.
+- [2281](2281-bug-a-slow-follower-lost-to-the-contract.md) A slow follower always lost to the contract.
+- [2282](2282-bug-a-limit-on-ranges-was-waited-out.md) A provider's limit on ranges was waited out.
+- [2283](2283-bug-forcing-again-gave-a-void-slot-without-the-follower.md) Without the follower, forcing again still gave a void slot.
+- [2284](2284-bug-old-looks-confirmed-chunks-behind-a-missing-one.md) Old looks confirmed the chunks behind a missing one.
+- [2285](2285-bug-a-start-that-signed-nothing-hid-a-lost-note.md) A start that signed nothing hid a lost note.
+- [2290](2290-leads-and-a-review-of-the-fixes-from-2100-on.md) Leads, and a review of the fixes from 2100 on.
+- [2300](2300-bug-a-plan-that-some-could-not-check-deposed-leaders.md) A plan that over f members could not check deposed every other leader.
+- [2301](2301-bug-an-upgrade-made-joiners-wait-for-the-ledger.md) An upgrade made joiners wait for a dead ledger.
+- [2320](2320-bug-tills-from-one-image-took-each-others-payments.md) Tills from one image took each other's payments.
 
 ## The old words
 
