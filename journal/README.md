@@ -872,6 +872,9 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [2300](2300-bug-a-plan-that-some-could-not-check-deposed-leaders.md) A plan that over f members could not check deposed every other leader.
 - [2301](2301-bug-an-upgrade-made-joiners-wait-for-the-ledger.md) An upgrade made joiners wait for a dead ledger.
 - [2320](2320-bug-tills-from-one-image-took-each-others-payments.md) Tills from one image took each other's payments.
+- [2286](2286-bug-a-dropped-plan-came-back.md) A dropped plan came back, and blocked the next.
+- [2287](2287-bug-a-backup-without-keys-counts-as-unused.md) A backup without keys counts as unused.
+- [2299](2299-what-all-the-fixes-cost.md) What all the fixes cost.
 
 ## The old words
 

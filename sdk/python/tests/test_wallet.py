@@ -428,6 +428,17 @@ async def test_known_issue_an_unused_backup_misses_another_senders_payments(it):
     assert await outcome(Wallet(it.client, other, dir).cancel, "k") != Cancelled(), "it was paid"
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.RaisesExc(AssertionError, match="it was paid"))
+async def test_known_issue_a_backup_without_keys_misses_another_senders_payments(it):
+    assert isinstance(await outcome(it.wallet.pay, "1", b"1"), Paid)
+    keys_files = shutil.ignore_patterns(f"{b'1'.hex()}.*")
+    dir = Path(shutil.copytree(it.dir, f"{it.dir}-copy", ignore=keys_files))
+    other = SenderKey.generate()
+    assert isinstance(await outcome(it.wallet.pay, "k", b"1"), Paid)
+    await shorten_search(it.client, dir, other)
+    assert await outcome(Wallet(it.client, other, dir).cancel, "k") != Cancelled(), "it was paid"
+
+
 @pytest.mark.xfail(strict=True, raises=pytest.RaisesExc(AssertionError, match="another till's"))
 async def test_known_issue_tills_from_a_used_wallet_take_each_others_payments(it):
     assert isinstance(await outcome(it.wallet.pay, "1", b"1"), Paid)
