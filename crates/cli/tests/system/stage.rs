@@ -43,8 +43,12 @@ pub struct Seats {
 /// Waits for room to run this many members, so that about one member runs for each core.
 /// `usize::MAX` is for a test that must run alone.
 pub async fn seats(members: usize) -> Seats {
+    // Checks that run side by side have their own cores, and so their own seats.
+    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let cores = status.lines().find_map(|it| it.strip_prefix("Cpus_allowed:")).unwrap_or_default();
+    let prefix = format!("{}/seat-{}", env!("CARGO_TARGET_TMPDIR"), cores.trim());
     let try_lock = |name: &str| {
-        let file = File::create(format!("{}/seat-{name}", env!("CARGO_TARGET_TMPDIR"))).unwrap();
+        let file = File::create(format!("{prefix}-{name}")).unwrap();
         file.try_lock().is_ok().then_some(file)
     };
     // One test gathers at a time, or two could each wait for the seats that the other has.
