@@ -203,6 +203,25 @@ async fn a_follower_dates_a_new_archive_by_the_ledgers_newest_round() {
 }
 
 #[tokio::test]
+async fn a_follower_that_was_killed_before_it_made_its_archive_makes_it_at_its_next_start() {
+    let ((mut stage, mut chain, _), volume) = (keeping().await, tempfile::tempdir().unwrap());
+    stage.config.archive_directory = Some(volume.path().into());
+    let marker = volume.path().join("mounted");
+    stage.serve(0..4, grow(&mut chain, 8));
+    stage.start();
+    stage.until_height(Height(8)).await;
+    eventually("a marker", async || marker.exists().then_some(())).await;
+    stage.stop();
+    // As it is while it waits for the marker's date.
+    fs::remove_file(&marker).unwrap();
+    fs::write(stage.watcher_file("archive-marker"), "").unwrap();
+    stage.start();
+    let has_failed = async || stage.metric("archive_failures_total").await > 0;
+    eventually("it looks", async || (marker.exists() || has_failed().await).then_some(())).await;
+    assert!(marker.exists(), "it takes its new archive for one that is not mounted");
+}
+
+#[tokio::test]
 async fn a_stray_chunk_never_becomes_the_operators_word() {
     let ((mut stage, mut chain, _), volume) = (keeping().await, tempfile::tempdir().unwrap());
     stage.config.archive_directory = Some(volume.path().into());
