@@ -877,6 +877,7 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [2299](2299-what-all-the-fixes-cost.md) What all the fixes cost.
 - [2288](2288-bug-checks-on-other-cores-shared-their-seats.md) Checks on different cores shared their seats.
 - [2289](2289-bug-a-follower-that-was-killed-at-its-first-start-never-archived.md) A follower that was killed at its first start never archived.
+- [2298](2298-the-last-check-of-a-record.md) The last check of a record against the promises.
 
 ## The old words
 
