@@ -11,6 +11,6 @@ The records hold 207,863 submissions, 126 faults and 12 changes of committee. No
 | 4 had a broken rule | D27, D30, D31 and N97, all by the three answers below. |
 | 128 were not checked | Among them all that need Byzantine members, 31 machines, power cuts or S3. |
 
-**A member that had a seat said `no_seat` three times within 0.3 s**, just after its disk was wiped. It had left the committee and come back. It probably passed through the epochs without a seat as it learnt their closing proofs. That was seen once, and not reproduced.
+**A member that had a seat said `no_seat` three times within 0.3 s**, just after its disk was wiped. It had left the committee and come back. Its log shows that it passed through its two epochs without a seat as it learnt their closing proofs. That was seen once, and not reproduced.
 
 D26 and N102 are broken too, by a script and not in these records ([2249](2249-bug-an-expired-repeat-is-refused-as-overloaded.md)). Two earlier records on starved cores missed D22 while a restarted ledger took a backlog, and these did not.
