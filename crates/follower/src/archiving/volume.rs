@@ -23,8 +23,8 @@ const LEDGER_TIMEOUT: Duration = Duration::from_secs(3);
 
 impl Archiver {
     /// Fails unless the archive's directory is in its place. An empty one is taken for a new archive
-    /// only if nothing shows that there is an older: the follower had no log, and the first batch is
-    /// still to be had.
+    /// only if nothing shows that there is an older: the follower has had no archive, and the first
+    /// batch is still to be had.
     pub(super) async fn check_volume(&self) -> Result<(), Failure> {
         let Some(directory) = &self.shared.config.archive_directory else { return Ok(()) };
         // A mount that hangs then takes only one of the runtime's threads.
@@ -37,8 +37,8 @@ impl Archiver {
         };
         let mut new_marker = None;
         while !is_archive(new_marker.take()).await?? {
-            let is_new =
-                if self.archiving.had_log { Some(false) } else { self.has_first_batch().await };
+            let may_have_one = self.archiving.had_log && !self.has_yet_to_mark().await?;
+            let is_new = if may_have_one { Some(false) } else { self.has_first_batch().await };
             match is_new {
                 Some(true) => new_marker = Some(self.new_marker().await),
                 Some(false) => return Err(Failure::Unmounted(directory.join(Archive::MARKER))),
@@ -46,6 +46,13 @@ impl Archiver {
             }
         }
         Ok(())
+    }
+
+    /// Whether it began its log beside an empty place, and was stopped before it had marked that.
+    async fn has_yet_to_mark(&self) -> Result<bool, Failure> {
+        let is_empty =
+            |it: &Shared| fs::read(it.config.data.join(RECORD)).is_ok_and(|it| it.is_empty());
+        Ok(self.shared.off_thread(move |it: &Shared| Ok(is_empty(it))).await?)
     }
 
     /// A random id, and the ledger's newest round if that is known. By those, nodes tell this archive
