@@ -20,7 +20,7 @@ use tokio::sync::watch;
 
 use crate::{
     alarms::Alarms,
-    archiving::Archiving,
+    archiving::{self, Archiving},
     config::{Config, Upstream},
     epochs::Sources,
     error::Error,
@@ -100,6 +100,7 @@ impl Shared {
         let node = Node { committee, dir: data, url: &committee.file().ledger.url, member: None };
         let Base { ledger, batches } = backend.connect(node)?;
         let (log, had_log) = (reader.clone(), reader.heights().is_some());
+        archiving::record_first_start(&config, had_log)?;
         Ok(Self {
             pruning: PruningGate::new(config.archive.is_some(), move |it| {
                 log.prune(it.settled, it.before_log_time_ms, it.before_expiry_ms);

@@ -33,6 +33,7 @@ use tokio::{
     time::sleep,
 };
 
+pub use self::volume::record_first_start;
 use self::{scrub::Item, supply::Unsupplied};
 use crate::{config::Upstream, error::Error, shared::Shared};
 

@@ -14,12 +14,21 @@ use larkspur_proof::Height;
 use tokio::time::{sleep, timeout};
 
 use super::{Archiver, Failure, supply};
-use crate::{error::Error, files, shared::Shared};
+use crate::{config::Config, error::Error, files, shared::Shared};
 
 /// A file in the follower's own directory, with the path of the marker that it has made, if any.
 const RECORD: &str = "archive-marker";
 /// A new archive waits no longer for its date, as it may be what the ledger is to be restored from.
 const LEDGER_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Writes the empty record before the follower can store its first batch. A log without a record is
+/// taken for one of release 0.2.0, which already has an archive. It does not touch the volume, which may hang.
+pub fn record_first_start(config: &Config, had_log: bool) -> Result<(), Error> {
+    if had_log || config.archive_directory.is_none() || config.data.join(RECORD).exists() {
+        return Ok(());
+    }
+    files::write(&config.data, RECORD, b"")
+}
 
 impl Archiver {
     /// Fails unless the archive's directory is in its place. An empty one is taken for a new archive
@@ -48,7 +57,7 @@ impl Archiver {
         Ok(())
     }
 
-    /// Whether it began its log beside an empty place, and was stopped before it had marked that.
+    /// Whether its first run was stopped before it had found or made a marker.
     async fn has_yet_to_mark(&self) -> Result<bool, Failure> {
         let is_empty =
             |it: &Shared| fs::read(it.config.data.join(RECORD)).is_ok_and(|it| it.is_empty());
@@ -108,13 +117,7 @@ fn mark(
             if !is_marked {
                 let may_be_upgraded = had_log && recorded.is_err();
                 let old_marker = old_marker(directory, may_be_upgraded).map_err(failed)?;
-                let Some(contents) = old_marker.or(new_marker) else {
-                    if !had_log && recorded.is_err() {
-                        // Or its next start would take its log for one of release 0.2.0.
-                        files::write(data, RECORD, b"")?;
-                    }
-                    return Ok(false);
-                };
+                let Some(contents) = old_marker.or(new_marker) else { return Ok(false) };
                 files::write(directory, Archive::MARKER, contents.as_bytes())?;
             }
             files::write(data, RECORD, name)?;

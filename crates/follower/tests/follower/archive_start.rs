@@ -222,6 +222,25 @@ async fn a_follower_that_was_killed_before_it_made_its_archive_makes_it_at_its_n
 }
 
 #[tokio::test]
+async fn so_does_one_that_stored_batches_before_it_had_seen_the_archives_directory() {
+    let ((mut stage, mut chain, _), dir) = (keeping().await, tempfile::tempdir().unwrap());
+    let volume = dir.path().join("volume");
+    stage.config.archive_directory = Some(volume.clone());
+    // So the archiver gets nowhere in the first run, as if it had been slow to start.
+    fs::write(&volume, "").unwrap();
+    stage.serve(0..4, grow(&mut chain, 8));
+    stage.start();
+    until_metric(&stage, "height", 8).await;
+    stage.stop();
+    fs::remove_file(&volume).and_then(|()| fs::create_dir(&volume)).unwrap();
+    stage.start();
+    let is_marked = || volume.join("mounted").exists();
+    let has_tried = async || is_marked() || stage.metric("archive_failures_total").await > 0;
+    eventually("it looks at the directory", async || has_tried().await.then_some(())).await;
+    assert!(is_marked(), "it takes its new archive for one that is not mounted");
+}
+
+#[tokio::test]
 async fn a_stray_chunk_never_becomes_the_operators_word() {
     let ((mut stage, mut chain, _), volume) = (keeping().await, tempfile::tempdir().unwrap());
     stage.config.archive_directory = Some(volume.path().into());
