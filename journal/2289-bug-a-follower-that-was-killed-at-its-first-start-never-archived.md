@@ -10,4 +10,4 @@
 
 **Test.** `a_follower_that_was_killed_before_it_made_its_archive_makes_it_at_its_next_start`.
 
-**Cost.** None. The record is written as the follower starts, so a kill before even that still needs the operator.
+**Cost.** None. A kill before even that record still needed the operator, until [2350](2350-bug-a-kill-before-the-first-record-stopped-archiving.md).
