@@ -231,10 +231,11 @@ export class Ledger {
   }
 
   /** With `node`, a slow follower loses to the contract, which has no settlement proofs. */
-  async #lookUp(key: Key, options: CallOptions, node?: EthereumNode) {
+  async #lookUp(key: Key, options: CallOptions, node?: EthereumNode, isForFate = false) {
     const answer = await this.#call("not_found", options, (url, signal) => {
       const serving = this.#served(key, url, pathOf(key), signal);
-      return node && typeof key === "string" ? orFromContract(serving, node, key, signal) : serving;
+      if (!node || typeof key !== "string") return serving;
+      return orFromContract(serving, node, key, signal, isForFate);
     });
     if (answer.status === "answered") return answer.value;
     if (answer.refusal.code === "not_found") return undefined;
@@ -483,13 +484,14 @@ export class Ledger {
         return decides(newest, transaction) ? deadBy(newest, transaction) : { status: "unknown" };
       }
     }
+    const lookUp = () => this.#lookUp(id, options, node, true);
     const restsOnFollower = node && this.#isOwnFollower && !transaction.ledgerOnly;
     // The contract gives a forced proof even while the follower is down.
-    const inclusion = restsOnFollower ? await this.inclusion(id, options) : undefined;
+    const inclusion = restsOnFollower ? await lookUp() : undefined;
     if (inclusion?.stage.startsWith("settled")) return { status: "settled", inclusion };
     // The look-up is repeated, so that it sees at least what this round settled.
     const round = restsOnFollower && (await this.finalRound(options));
-    const status = await this.inclusion(id, options);
+    const status = await lookUp();
     if (status) {
       const final = status.stage === "settled" || status.stage === "settled_ahead";
       return final ? { status: "settled", inclusion: status } : { status: "unknown" };
@@ -627,12 +629,17 @@ export class Ledger {
   }
 }
 
-/** The better of what the contract proves and a follower's answer, which may be a lie or never come. */
+/**
+ * The better of what the contract proves and a follower's answer, which may be a lie or never come.
+ * For a fate, `not_found` may also mean that the transaction has a slot in an open round. That round
+ * will bring a forced proof, so a fate does not depend on the follower's answer.
+ */
 async function orFromContract(
   serving: Promise<InclusionStatus>,
   node: EthereumNode,
   id: string,
   signal: AbortSignal,
+  isForFate: boolean,
 ): Promise<InclusionStatus> {
   const ignore = () => undefined;
   const early = await within(FOLLOWER_HEAD_START_MS, serving.catch(ignore));
@@ -644,6 +651,7 @@ async function orFromContract(
   if (!forced) return serving;
   if (!forced.isSuperseded) {
     if (forced.proof) return { stage: "settled_ahead", ...forced.proof };
+    if (!isForFate) return serving;
     return served ?? Promise.reject(new Refusal("not_found", "Its round is not final yet."));
   }
   return serving.catch((error: unknown) => {

@@ -465,6 +465,15 @@ class Client:
 
         On Ethereum, a forced proof that the follower does not give is built from the contract.
         """
+        return await self._inclusion(key, is_for_fate=False)
+
+    async def _inclusion(
+        self, key: bytes | Position, *, is_for_fate: bool
+    ) -> InclusionStatus | None:
+        """For a fate, None may also mean that the transaction has a slot in an open round.
+
+        That round will bring a forced proof, so a fate does not depend on the follower's answer.
+        """
         if not self._node or isinstance(key, Position):
             return await self._served_inclusion(key)
         serving, forced = asyncio.create_task(self._served_inclusion(key)), None
@@ -476,9 +485,9 @@ class Client:
                     forced = await self._node.forced(key)
             if isinstance(served := _answer_so_far(serving), SettlementProof | ForcedProof):
                 return served
-            if forced and not forced.is_superseded:
+            if forced and not forced.is_superseded and (forced.proof or is_for_fate):
                 return forced.proof or served
-            if (served := await serving) is None and forced:
+            if (served := await serving) is None and forced and forced.is_superseded:
                 raise Refusal("catching_up", "the follower lacks this settled transaction")
             return served
         finally:
@@ -733,13 +742,12 @@ class Client:
                 return _fate_if_absent(transaction, newest)
         elif self._node and self.options.is_own_follower and self.options.ledger_url:
             # The contract gives a forced proof even while the follower is down.
-            if isinstance(
-                found := await self.inclusion(transaction.id), SettlementProof | ForcedProof
-            ):
+            found = await self._inclusion(transaction.id, is_for_fate=True)
+            if isinstance(found, SettlementProof | ForcedProof):
                 return Settled(found)
             # The look-up is repeated, so that it sees at least what this round settled.
             final = await self.final_round()
-        if (proof := await self.inclusion(transaction.id)) is not None:
+        if (proof := await self._inclusion(transaction.id, is_for_fate=True)) is not None:
             if isinstance(proof, SettlementProof | ForcedProof):
                 return Settled(proof)
             return NotYetKnown()

@@ -1,0 +1,101 @@
+"""Look-ups of forced transactions, against a scripted Ethereum node and follower."""
+
+import asyncio
+import json
+
+import pytest
+from conftest import ROOT
+
+from larkspur import Client, Committee, NotYetKnown, Options, Refusal, SenderKey
+from larkspur._encoding import decode
+from larkspur._ethereum import EthereumNode
+from larkspur._ledger import Inbox, SettlementProof
+
+VECTORS = json.loads((ROOT / "docs/spec/ethereum-vectors.json").read_text())
+COMMITTEE = Committee.parse(json.dumps(VECTORS["committee"]))
+ROUND = VECTORS["inboxes"][0]
+FORCED = decode(bytes.fromhex(ROUND["hex"]), Inbox.read).transactions
+CLOSED = f"0x{32:064x}{216:064x}{ROUND['hex'][: 2 * 216]:0<448}"
+SETTLED = decode(bytes.fromhex(VECTORS["settlement_proofs"][0]["hex"]), SettlementProof.read)
+NOBODY = "http://127.0.0.1:0"
+# Round 1 spans blocks 0 to 63, and these have its transactions.
+LAST_BLOCK, FORCED_IN = 63, (1, 9, 20)
+
+
+def script_node(monkeypatch, slot_round, refuse=lambda *_: None):
+    """Round 1 is final. `refuse` may replace the answer to a search of `Forced` events."""
+
+    def logs(wanted):
+        if wanted["topics"][0].startswith("0x9735"):
+            return [{"data": CLOSED}]
+        first, last = int(wanted["fromBlock"], 16), int(wanted["toBlock"], 16)
+        events = [
+            {"data": f"0x{offset:064x}{64:064x}{len(it.encoded):064x}{it.encoded.hex()}"}
+            for offset, it in enumerate(FORCED)
+            if first <= FORCED_IN[offset] <= last
+        ]
+        return refuse(first, last) or events
+
+    def call(wanted):
+        return {
+            "0x590d34b7": f"0x{LAST_BLOCK if wanted['data'].endswith('1') else 0:064x}",
+            "0xd123ce4a": "0x" + ROUND["round_digest"],
+            "0xb17a495f": CLOSED,
+            "0xa73dd29d": f"0x{slot_round:064x}{0:064x}",
+        }[wanted["data"][:10]]
+
+    def post(_, body):
+        request = json.loads(body)
+        result = {
+            "eth_chainId": lambda: hex(31337),
+            "eth_getBlockByNumber": lambda _: {"hash": "0x01"},
+            "eth_call": call,
+            "eth_getLogs": logs,
+        }[request["method"]](*request["params"][:1])
+        return result if isinstance(result, bytes) else json.dumps({"result": result}).encode()
+
+    monkeypatch.setattr(EthereumNode, "_post", post)
+    return EthereumNode(COMMITTEE.contract, NOBODY, 600)
+
+
+def client_with_an_open_slot(monkeypatch, follower):
+    script_node(monkeypatch, slot_round=2)
+    monkeypatch.setattr("larkspur._client._FOLLOWER_HEAD_START_S", 0)
+    monkeypatch.setattr(Client, "_served_inclusion", follower)
+    members = dict.fromkeys(range(len(COMMITTEE.members)), NOBODY)
+    return Client(COMMITTEE, Options(ethereum_url=NOBODY, ledger_url=NOBODY, member_urls=members))
+
+
+@pytest.mark.parametrize("code", ["unreachable", "pruned"])
+async def test_a_slot_in_an_open_round_does_not_hide_the_followers_refusal(monkeypatch, code):
+    async def refuse(*_):
+        raise Refusal(code, code)
+
+    async with client_with_an_open_slot(monkeypatch, refuse) as client:
+        with pytest.raises(Refusal, match=code):
+            await client.inclusion(SETTLED.id)
+
+
+async def test_a_slot_in_an_open_round_does_not_hide_a_slow_followers_proof(monkeypatch):
+    is_read = asyncio.Event()
+
+    async def serve_late(*_):
+        await is_read.wait()
+        return SETTLED
+
+    async def read(node, id, read=EthereumNode.forced):
+        forced = await read(node, id)
+        is_read.set()
+        return forced
+
+    monkeypatch.setattr(EthereumNode, "forced", read)
+    async with client_with_an_open_slot(monkeypatch, serve_late) as client:
+        assert await client.inclusion(SETTLED.id) == SETTLED
+
+
+async def test_fate_does_not_wait_for_a_follower_while_the_slots_round_is_open(monkeypatch):
+    async def hang(*_):
+        await asyncio.Future()
+
+    async with asyncio.timeout(60), client_with_an_open_slot(monkeypatch, hang) as client:
+        assert await client.fate(SenderKey.generate().sign(COMMITTEE, b"pay")) == NotYetKnown()
