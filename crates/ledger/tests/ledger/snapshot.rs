@@ -3,7 +3,7 @@
 use std::{
     collections::BTreeMap,
     fs::{self, File},
-    io::{Read, Write},
+    io::{ErrorKind, Read, Write},
     path::Path,
 };
 
@@ -17,12 +17,16 @@ pub struct Contents {
 }
 
 impl Contents {
-    /// No test writes a MiB to one file, so the rest is not read.
-    fn read(path: &Path) -> Self {
-        let (file, mut bytes) = (File::open(path).unwrap(), Vec::new());
+    /// No test writes a MiB to one file, so the rest is not read. `None` if the file is gone, as when a
+    /// running ledger has just renamed it.
+    fn read(path: &Path) -> Option<Self> {
+        let (file, mut bytes) = match File::open(path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return None,
+            opened => (opened.unwrap(), Vec::new()),
+        };
         let len = file.metadata().unwrap().len() as usize;
         file.take(1 << 20).read_to_end(&mut bytes).unwrap();
-        Self { len, ..bytes.into() }
+        Some(Self { len, ..bytes.into() })
     }
 }
 
@@ -46,7 +50,7 @@ impl Snapshot {
             for entry in fs::read_dir(ledger.file(&dir)).unwrap().map(Result::unwrap) {
                 if entry.path().is_file() {
                     let name = Path::new(&dir).join(entry.file_name()).display().to_string();
-                    files.insert(name, Contents::read(&entry.path()));
+                    files.extend(Contents::read(&entry.path()).map(|it| (name, it)));
                 }
             }
         }
