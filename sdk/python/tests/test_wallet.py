@@ -1,6 +1,7 @@
 """The wallet against `larkspur dev`, whose log says how often each payment was made."""
 
 import asyncio
+import json
 import os
 import shutil
 import signal
@@ -12,6 +13,7 @@ from dataclasses import replace
 from hashlib import sha256
 from pathlib import Path
 from unittest.mock import AsyncMock
+from urllib.request import ProxyHandler, build_opener
 
 import pytest
 from conftest import COMMITTEES, needs_stand_in, vector
@@ -536,12 +538,25 @@ async def test_known_issue_a_copy_misses_what_the_last_release_paid(it):
     assert isinstance(await outcome(Wallet(it.client, KEY, copy).cancel, "k"), Paid), "it was paid"
 
 
+def certified_height(url: str) -> int:
+    with build_opener(ProxyHandler({})).open(f"{url}/v1/status", timeout=60) as answer:
+        certified = json.load(answer)["certified"]
+    return int(certified["height"]) if certified else 0
+
+
 async def test_a_copy_takes_the_time_and_the_greatest_lifetime_from_the_network(
     it, dev, monkeypatch
 ):
     # On a changed network, that is more than the first committee file allows.
-    limit_ms = (await it.client.refresh_committees()).newest.parameters.max_lifetime_ms
+    newest = (await it.client.refresh_committees()).newest
+    limit_ms = newest.parameters.max_lifetime_ms
     sent = await it.client.submit(KEY.sign(it.client.committee, b""))
+    # The copy goes by statuses, which show a batch only some time after it is confirmed.
+    height = sent.preconfirmation.certified.header.height
+    async with asyncio.timeout(60):
+        for member in newest.members:
+            while await asyncio.to_thread(certified_height, member.url) < height:
+                await asyncio.sleep(0.02)
     monkeypatch.setattr("larkspur._wallet._now_ms", lambda: time.time_ns() // 1_000_000 - 600_000)
     dir = Path(shutil.copytree(it.dir, f"{it.dir}-copy"))
     async with Client(dev.committee) as client:

@@ -7,6 +7,7 @@ import { once } from "node:events";
 import fs from "node:fs";
 import { join } from "node:path";
 import { after, describe, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 
 import {
   Client,
@@ -474,10 +475,20 @@ function copyOf(dir) {
   return `${dir}-copy`;
 }
 
+async function certifiedHeight(url, signal) {
+  const { certified } = await (await fetch(`${url}/v1/status`, { signal })).json();
+  return BigInt(certified?.height ?? 0);
+}
+
 test("a copy takes the time and the greatest lifetime from the network", async (t) => {
   // On a changed network, that is more than the first committee file allows.
-  const { maxLifetimeMs } = (await client.refreshCommittees()).newest.parameters;
+  const { members, parameters } = (await client.refreshCommittees()).newest;
+  const { maxLifetimeMs } = parameters;
   const { preconfirmation } = await client.submit(sender.sign(committee, ""));
+  // The copy goes by statuses, which show a batch only some time after it is confirmed.
+  for (const { url } of members)
+    while ((await certifiedHeight(url, t.signal)) < preconfirmation.certified.header.height)
+      await sleep(20);
   const [dir, { now }, fresh] = [copyOf(await newDirectory()), Date, new Client(committee)];
   t.mock.method(Date, "now", () => now() - 600_000);
   const copy = new Wallet(fresh, sender, dir, { ledger: new Ledger(committee) });
