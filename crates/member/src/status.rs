@@ -133,6 +133,7 @@ impl Status {
     /// being held for the new replica stay so (N9).
     pub fn enter(&mut self, committee: Arc<Committee>, seat: Option<MemberId>) {
         let Self { refusing, view, stale_at, is_disk_full, .. } = *self;
+        let refusing = refusing.map(|it| if it == Code::NoSeat { Code::CatchingUp } else { it });
         let (final_round, fresh_until) = (self.final_round.take(), Some(Uptime::now()));
         let new = Self::new(committee, seat);
         *self = Self { refusing, view, stale_at, fresh_until, final_round, is_disk_full, ..new };
@@ -222,6 +223,15 @@ mod tests {
             let status = Status { refusing, voting: true, is_clock_disputed: true, ..new.clone() };
             assert_eq!(status.unready(), Some("clock_disputed"));
         }
+    }
+
+    #[test]
+    fn a_member_that_comes_back_no_longer_says_that_it_has_no_seat() {
+        let committee = Fixture::new(4).committee;
+        let new = Status::new(committee.clone(), None);
+        let mut status = Status { refusing: Some(Code::NoSeat), ..new };
+        status.enter(committee, Some(MemberId(0)));
+        assert_eq!(status.refusal(), Some(Code::CatchingUp));
     }
 
     #[test]

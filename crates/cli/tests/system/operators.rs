@@ -25,7 +25,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     epochs::pay_without_fail,
-    stage::{BINARY, Stage, committee_of, http_get, larkspur, metric, until},
+    stage::{BINARY, POLL, Stage, committee_of, http_get, larkspur, metric, until},
 };
 
 const FOUNDERS: [&str; 4] = ["member-0", "member-1", "member-2", "member-3"];
@@ -184,6 +184,84 @@ async fn a_member_joins_a_pruned_log_and_another_leaves_once_its_last_batch_has_
     }
     stage.till.audit().await;
     process.kill().await.unwrap();
+}
+
+/// Waits until the member's status has this error code.
+async fn until_status_says(config: &Config, code: &str) {
+    let says = |text: String| text.contains(code);
+    until(code, async || http_get(config.api_listen, "/v1/status").await.is_some_and(says)).await;
+}
+
+/// Removes the last of five members, and returns its configuration.
+async fn remove_the_fifth(stage: &Stage) -> Config {
+    let dir = stage.cluster.layout().dir();
+    sign(dir, &FOUNDERS, &plan(dir, "--remove member-4").await).await;
+    submit_until_taken(dir, "plan.lkpl --quorum").await;
+    stage.config(MemberId(4))
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_leaver_says_no_seat_only_while_it_sees_its_successors_work() {
+    let mut stage = Stage::start(committee_of(5)).await;
+    let successors = Target::members(0..4);
+    stage.hit_all(Action::LedgerStall).await;
+    let leaver = remove_the_fifth(&stage).await;
+    until_readyz_says(&leaver, "leaving").await;
+    until_status_says(&leaver, "no_seat").await;
+    stage.cluster.kill_ledger().await;
+    stage.cluster.apply(Action::Pause, successors).await.unwrap();
+    until_status_says(&leaver, "catching_up").await;
+    until_readyz_says(&leaver, "leaving").await;
+
+    stage.hit(Action::Kill, MemberId(4)).await;
+    stage.hit(Action::Restart, MemberId(4)).await;
+    until_readyz_says(&leaver, "leaving").await;
+    stage.cluster.apply(Action::Resume, successors).await.unwrap();
+    until_status_says(&leaver, "no_seat").await;
+    until_readyz_says(&leaver, "leaving").await;
+}
+
+/// A wiped member learns closing proofs one by one. This one is held after the first, as all that
+/// could give it the second are down.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_wiped_member_that_left_and_came_back_is_catching_up_in_its_epoch_without_a_seat() {
+    let (mut stage, member) = (Stage::start(committee_of(5)).await, MemberId(4));
+    let dir = &stage.cluster.layout().dir().to_owned();
+    let config = remove_the_fifth(&stage).await;
+    until_readyz_says(&config, "standby").await;
+    let first_proof = fs::read(config.data.join("closing-proofs")).unwrap();
+    let entry = serde_json::to_vec(stage.cluster.committee().member(member).unwrap());
+    fs::write(dir.join("entry.json"), entry.unwrap()).unwrap();
+    let digest = plan(dir, "--add entry.json").await;
+    for operator in FOUNDERS.into_iter().chain(["member-4"]) {
+        until("it signs", async || larkspur(dir, &signing(operator, &digest)).await.0 == 0).await;
+    }
+    submit_until_taken(dir, "plan.lkpl").await;
+    stage.status_once(member, "is back", |it| it.epoch == 3 && it.voting).await;
+
+    let others = Target::members(0..4);
+    stage.cluster.kill_ledger().await;
+    stage.cluster.apply(Action::Pause, others).await.unwrap();
+    stage.hit(Action::Kill, member).await;
+    for disk in [&config.data].into_iter().chain(&config.mirror) {
+        fs::remove_dir_all(disk).unwrap();
+        fs::create_dir(disk).unwrap();
+    }
+    fs::write(config.data.join("closing-proofs"), first_proof).unwrap();
+    let standbys = |stage: &Stage| stage.log(member).matches("standing by").count();
+    let before = standbys(&stage);
+    stage.hit(Action::Restart, member).await;
+    until("it stands by", async || standbys(&stage) > before).await;
+    for _ in 0..50 {
+        let status = http_get(config.api_listen, "/v1/status").await.unwrap();
+        assert!(status.contains("catching_up"), "a member gives a false reason: {status}");
+        let readiness = http_get(config.admin_listen, "/readyz").await.unwrap();
+        assert!(readiness.ends_with("catching_up\n"), "it is not leaving: {readiness}");
+        tokio::time::sleep(POLL).await;
+    }
+
+    stage.cluster.apply(Action::Resume, others).await.unwrap();
+    stage.status_once(member, "has its seat", |it| it.epoch == 3).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -182,7 +182,7 @@ impl Member<'_> {
     }
 
     /// The longest time between two batches of a working committee, with one failed view.
-    fn quiet(&self) -> Duration {
+    pub(super) fn quiet(&self) -> Duration {
         Duration::from_millis(self.config.tuning.idle_ms + 2 * self.config.tuning.timeout_ms)
     }
 }

@@ -1,9 +1,9 @@
 //! One epoch in which the member has no seat (N10). It follows the log, serves it and posts it.
 
-use std::{sync::Arc, time::Duration};
+use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use futures::StreamExt;
-use larkspur_api::Code;
+use larkspur_api::{Code, uptime::Uptime};
 use larkspur_proof::{Batch, ClosingProof, Committee, Committees, Height, Transaction};
 use larkspur_protocol::{Kept, Load, Standby, Verified, Verifier, Wanted, admission::Credit};
 use tokio::time::sleep;
@@ -27,7 +27,7 @@ impl Process<'_> {
     pub(super) fn stand_by(
         &self,
         known: &Arc<Committees>,
-        Handover { recovered, mut submissions, lane, .. }: Handover,
+        Handover { recovered, mut submissions, lane, is_level }: Handover,
     ) -> Result<Option<Handover>, RunError> {
         let (committee, ids) = (known.newest(), Box::new(self.ids.clone()));
         let verifier = Box::new(Verifier::new(committee.clone(), rand::random()));
@@ -47,10 +47,19 @@ impl Process<'_> {
         self.write_and_publish(&mut standby, Vec::new())?;
         let had_a_seat = known.all().iter().any(|it| self.plans.keys.lock().seat_in(it).is_some());
         let code = if had_a_seat { Code::NoSeat } else { Code::CatchingUp };
-        self.status.send_modify(|it| {
-            (it.refusing, it.must_recover) = (Some(code), standby.is_recovering())
-        });
+        let feeds = self.feeds(known);
+        // The epoch may be long over, and the member may have a seat in a later one. So it says that
+        // it has none only while its log is recent, or just after it was in sync as the epoch began.
+        let new_until = is_level.then(|| Uptime::now() + self.member.quiet());
+        let refusal = |is_recent: bool| {
+            let is_current = is_recent || new_until.is_some_and(|until| Uptime::now() < until);
+            if is_current { code } else { Code::CatchingUp }
+        };
+        let refusing = Some(refusal(self.is_log_recent(&feeds)));
+        self.status
+            .send_modify(|it| (it.refusing, it.must_recover) = (refusing, standby.is_recovering()));
         self.gateway.grant(Credit::UNLIMITED);
+        // These may have been sequenced, which only `no_seat` tells their clients.
         lane.iter().for_each(|lane| self.refuse(lane.transactions(), code));
 
         let tasks = Tasks::on(self.side);
@@ -58,7 +67,6 @@ impl Process<'_> {
             witnessing::start(&tasks, (committee, None), &*self.base.ledger, self.reader.clone());
         tasks.spawn(self.standby_answer.clone().keep(posted));
         background::start_in_standby(&tasks, &self.upkeep(known, witness));
-        let feeds = self.feeds(known);
         // This thread has nothing else to do, so it also writes. That never awaits, and so is never cut short.
         let ended = self.main.block_on(self.stop.run_until_cancelled(async {
             tokio::select! {
@@ -67,7 +75,7 @@ impl Process<'_> {
                 () = self.until_seated(committee) => Ok(()),
                 ended = self.follow(known, &mut standby, &feeds) => ended,
                 () = self.turn_away(&mut submissions, code) => unreachable!("the gateway is running"),
-                never = self.report(known, &feeds) => match never {},
+                never = self.report(known, &feeds, refusal) => match never {},
             }
         }));
         tasks.cancel();
@@ -190,32 +198,65 @@ impl Process<'_> {
     }
 
     /// Tells a joiner's operator when it may accept a plan, and a leaver's when it may switch off.
-    async fn report(&self, known: &Committees, feeds: &Feeds) -> std::convert::Infallible {
+    /// `refusal` gives the code for clients, from whether the log is recent.
+    async fn report(
+        &self,
+        known: &Committees,
+        feeds: &Feeds,
+        refusal: impl Fn(bool) -> Code,
+    ) -> Infallible {
+        let leaving = async {
+            loop {
+                // An empty log has nothing to hand over.
+                let has_log = self.reader.heights().is_some();
+                let standby =
+                    if has_log { status::Standby::Leaving } else { status::Standby::Behind };
+                self.show(standby, refusal(self.is_log_recent(feeds)));
+                sleep(PAUSE).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = self.until_released(known) => {}
+            never = leaving => return never,
+        }
+        loop {
+            let waits = !self.member.informed.is_set() && self.standby_answer.event().is_none();
+            self.status
+                .send_if_modified(|it| std::mem::replace(&mut it.waits_for_ledger, waits) != waits);
+            let is_level = self.is_log_recent(feeds);
+            let standby = if is_level { status::Standby::Level } else { status::Standby::Behind };
+            self.show(standby, refusal(is_level));
+            sleep(PAUSE).await;
+        }
+    }
+
+    /// Returns once the last epoch in which the member had a seat, if any, has settled and is kept (X13).
+    async fn until_released(&self, known: &Committees) {
         let has_seat = |epoch| self.plans.keys.lock().seat_in(known.nearest(epoch)).is_some();
         let mut closings = known.closings_from(0).iter().map(ClosingProof::header);
         if let Some(last_signed) = closings.rfind(|it| has_seat(it.epoch)).map(|it| it.height) {
-            self.show(status::Standby::Leaving);
             while self.settled_height() < last_signed {
                 sleep(PAUSE).await;
             }
             let oldest = self.reader.heights().map_or(last_signed, |held| *held.start());
             self.custody().until_kept(known.newest(), oldest..=last_signed).await;
         }
-        loop {
-            let waits = !self.member.informed.is_set() && self.standby_answer.event().is_none();
-            self.status
-                .send_if_modified(|it| std::mem::replace(&mut it.waits_for_ledger, waits) != waits);
-            let is_level = self.gateway.newest().is_some_and(|it| feeds.is_recent(&it.header));
-            self.show(if is_level { status::Standby::Level } else { status::Standby::Behind });
-            sleep(PAUSE).await;
-        }
     }
 
-    fn show(&self, standby: status::Standby) {
-        let role = Role::Standby(standby);
-        let update = |it: &mut Status| std::mem::replace(&mut it.role, role) != role;
+    fn is_log_recent(&self, feeds: &Feeds) -> bool {
+        self.gateway.newest().is_some_and(|it| feeds.is_recent(&it.header))
+    }
+
+    fn show(&self, standby: status::Standby, code: Code) {
+        let new = (Role::Standby(standby), Some(code));
+        let update = |it: &mut Status| {
+            let old = (it.role, it.refusing);
+            (it.role, it.refusing) = new;
+            old != new
+        };
         if self.status.send_if_modified(update) {
-            tracing::info!(?standby, "the member's status changed");
+            tracing::info!(?standby, refusing = code.name(), "the member's status changed");
         }
     }
 
