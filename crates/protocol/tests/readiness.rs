@@ -40,6 +40,7 @@ struct World {
     cut_off: Option<MemberId>,
     /// The links, as sender and recipient, over which no objection has any effect.
     unheeded: Vec<(MemberId, MemberId)>,
+    /// How many checks were asked for by members that are not cut off.
     checks: usize,
     is_closed: bool,
 }
@@ -135,7 +136,7 @@ impl World {
             Action::Check(check) => self.tell(0, me, Event::Checked(check.run(|_| true))),
             Action::Run(job) => self.tell(0, me, Event::Finished(job.run())),
             Action::CheckPlan(plan) => {
-                self.checks += 1;
+                self.checks += usize::from(self.cut_off != Some(me));
                 if !self.cannot_check.contains(&me) {
                     self.tell(CHECK_MS, me, Event::PlanReady(plan));
                 }
@@ -221,6 +222,23 @@ fn a_plan_that_has_expired_is_checked_no_more() {
     world.checks = 0;
     world.run(5_000);
     assert_eq!(world.checks, 0);
+}
+
+/// The others have the plan only from a block, as after their restarts, and then its last holder
+/// goes down. Each check has the next committee open this plan's links in place of any other's.
+#[test]
+#[should_panic(expected = "a plan that nobody holds is still checked")]
+fn known_issue_a_dropped_plan_is_checked_until_it_expires() {
+    let holder = leaders()[0];
+    let mut world = World::new(&leaders()[2..]);
+    world.submit([holder], &plan(3_600_000));
+    world.run(rotation_ms());
+    assert_eq!((world.failed_views(), world.is_closed), (1, false));
+    world.cut_off = Some(holder);
+    world.run(3 * rotation_ms());
+    world.checks = 0;
+    world.run(rotation_ms());
+    assert_eq!(world.checks, 0, "a plan that nobody holds is still checked");
 }
 
 /// Like a leader of 0.2.0, this one takes no notice of objections.
