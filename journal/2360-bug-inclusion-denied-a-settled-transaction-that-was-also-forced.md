@@ -11,3 +11,5 @@
 **Tests.** "A slot in an open round does not hide" the follower's refusal, or a slow follower's proof, in `test_forced_proofs.py` and `forced-proofs.test.js`. Beside them, "fate does not wait for a follower" guards what had to stay.
 
 **Cost.** In that state, `inclusion` waits for a follower that hangs until its deadline.
+
+**Left.** If the Ethereum node hangs, a look-up of an id that the follower does not know waits until its deadline, and TypeScript then says `unreachable`. The tester saw that once. It is a cost of 2187: only the node can show that the follower withholds nothing.

@@ -99,3 +99,34 @@ async def test_fate_does_not_wait_for_a_follower_while_the_slots_round_is_open(m
 
     async with asyncio.timeout(60), client_with_an_open_slot(monkeypatch, hang) as client:
         assert await client.fate(SenderKey.generate().sign(COMMITTEE, b"pay")) == NotYetKnown()
+
+
+@pytest.mark.parametrize("body", [b"<html>Gateway Time-out</html>", b'{"error": "too wide"}'])
+async def test_a_search_that_a_gateway_refuses_is_halved(monkeypatch, body):
+    node = script_node(monkeypatch, 1, lambda first, last: last - first >= 8 and body)
+    assert (await node.forced(FORCED[0].id)).proof.id == FORCED[0].id
+
+
+async def test_a_search_goes_on_where_it_failed_and_ends_at_the_last_transaction(monkeypatch):
+    searches = []
+
+    def refuse(first, last):
+        searches.append((first, last))
+        if (first, last) in [(0, 63), (16, 31)]:
+            raise TimeoutError
+        return last - first >= 8 and b'{"error": {"code": -32602}}'
+
+    node = script_node(monkeypatch, 1, refuse)
+    for _ in range(2):
+        with pytest.raises(Refusal, match="no answer"):
+            await node.forced(FORCED[0].id)
+    assert (await node.forced(FORCED[0].id)).proof.id == FORCED[0].id
+    assert searches == [(0, 63), (0, 31), (0, 15), (0, 7), (8, 15), (16, 31), (16, 23)]
+
+
+async def test_a_search_that_lacked_an_event_is_begun_again(monkeypatch):
+    answers = [b'{"result": []}']
+    node = script_node(monkeypatch, 1, lambda *_: answers and answers.pop())
+    with pytest.raises(Refusal, match="lacks events"):
+        await node.forced(FORCED[0].id)
+    assert (await node.forced(FORCED[0].id)).proof.id == FORCED[0].id

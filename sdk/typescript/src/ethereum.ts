@@ -37,6 +37,8 @@ const FORCED = "0x1317fe0dd8adc5ea463b279088e28c9bfb3d0a2f21d93afdd363d2dbf5e227
 const [TOO_MANY_REQUESTS, ANY_LIMIT] = [429, -32005];
 /** The pauses before a call is repeated grow by a step. */
 const [MAX_RETRIES, RETRY_STEP_MS] = [7, 250];
+/** Unfinished searches are kept for this many rounds. */
+const MAX_SEARCHES = 4;
 const WORD_BYTES = 32;
 const ROUND_HEADER_BYTES = 216;
 /** An offset, a length and the padded header. */
@@ -61,6 +63,10 @@ interface Later {
   block: unknown;
   finalNumber: number;
 }
+
+type Blocks = [first: number, last: number];
+/** The events that a search has found in each range of blocks, or `undefined` if it had no answer for one. */
+type Pages = Map<string, Uint8Array[] | undefined>;
 
 /** The node has answered, but not with what was asked for. */
 class NoResult extends Refusal {}
@@ -90,6 +96,7 @@ function transactionIn(event: Uint8Array): Uint8Array {
 /** Every answer is as of the node's finalized block. */
 export class EthereumNode {
   readonly #url: string;
+  readonly #searches = new Map<bigint, Pages>();
   #lastInbox: [inbox: Inbox, encodedRound: Uint8Array] | undefined;
 
   private constructor(
@@ -162,7 +169,13 @@ export class EthereumNode {
     const last = numberAt(await ask(CLOSED_IN_BLOCK, round), 0);
     const digest = bytesToHex(await ask(ROUND_DIGEST, round));
     const closed = await this.#closed(round, last, digest, signal);
-    const events = await this.#events(FORCED, round, first, last, signal);
+    const pages: Pages = this.#searches.get(round) ?? new Map();
+    if (this.#searches.set(round, pages).size > MAX_SEARCHES)
+      this.#searches.delete(this.#searches.keys().next().value!);
+    const count = decode(closed, readFinalRound).forced;
+    const events = await this.#forcedEvents(round, pages, [first, last], count, signal);
+    // If they turn out incomplete, the next attempt must ask again.
+    this.#searches.delete(round);
     const forced = events.sort((a, b) => numberAt(a, 0) - numberAt(b, 0)).map(transactionIn);
     return [verifyInbox(this.committees, concatBytes(closed, ...forced), digest), closed];
   }
@@ -223,40 +236,63 @@ export class EthereumNode {
     digest: Hex,
     signal: AbortSignal,
   ): Promise<Uint8Array> {
-    for (const event of await this.#events(CLOSED, round, block, block, signal)) {
+    for (const event of await this.#events(CLOSED, round, [block, block], signal)) {
       const encoded = encodedRoundIn(event);
       if (encoded && decode(encoded, readFinalRound).digest === digest) return encoded;
     }
     throw new Refusal("unreachable", `The Ethereum node lacks the event of round ${round}.`);
   }
 
-  /** The data of a round's events in these blocks. A range or an answer that is too long is halved. */
+  /**
+   * The data of a round's events in these blocks, until the `missing` ones are found. Providers limit
+   * the range of a search, so one that had no answer is halved. Each outcome is noted in `pages`, by
+   * which a later attempt goes on where this one failed or was aborted.
+   */
+  async #forcedEvents(
+    round: bigint,
+    pages: Pages,
+    [first, last]: Blocks,
+    missing: number,
+    signal: AbortSignal,
+  ): Promise<Uint8Array[]> {
+    const key = `${first}-${last}`;
+    if (!pages.has(key)) {
+      // No pause helped the whole range, so that limit is not on the rate.
+      const waitedOut = pages.size > 0 && first < last ? [TOO_MANY_REQUESTS] : undefined;
+      try {
+        pages.set(key, await this.#events(FORCED, round, [first, last], signal, waitedOut));
+      } catch (error) {
+        if (!(first < last)) throw error;
+        if (!pages.has(key)) pages.set(key, undefined);
+        if (!(error instanceof Refusal) || signal.aborted) throw error;
+      }
+    }
+    const page = pages.get(key);
+    if (page) return page;
+    const middle = Math.floor((first + last) / 2);
+    const earlier = await this.#forcedEvents(round, pages, [first, middle], missing, signal);
+    const left = missing - earlier.length;
+    if (left <= 0) return earlier;
+    return earlier.concat(await this.#forcedEvents(round, pages, [middle + 1, last], left, signal));
+  }
+
+  /** The data of a round's events in these blocks, by one search. */
   async #events(
     topic: string,
     round: bigint,
-    first: number,
-    last: number,
+    blocks: Blocks,
     signal: AbortSignal,
-    isHalf = false,
+    waitedOut?: number[],
   ): Promise<Uint8Array[]> {
-    const [fromBlock, toBlock] = [first, last].map((it) => `0x${it.toString(16)}`);
+    const [fromBlock, toBlock] = blocks.map((it) => `0x${it.toString(16)}`);
     const filter = {
       address: this.contract.address,
       topics: [topic, `0x${word(round)}`],
       fromBlock,
       toBlock,
     };
-    try {
-      // No pause helped the whole range, so that limit is not on the rate.
-      const waitedOut = isHalf && first < last ? [TOO_MANY_REQUESTS] : undefined;
-      const events = (await this.#ask("eth_getLogs", [filter], signal, waitedOut)) as Json[];
-      return events.map(({ data }) => hexToBytes(String(data).slice(2)));
-    } catch (error) {
-      if (!(error instanceof Refusal) || signal.aborted || !(first < last)) throw error;
-    }
-    const middle = Math.floor((first + last) / 2);
-    const earlier = await this.#events(topic, round, first, middle, signal, true);
-    return earlier.concat(await this.#events(topic, round, middle + 1, last, signal, true));
+    const events = (await this.#ask("eth_getLogs", [filter], signal, waitedOut)) as Json[];
+    return events.map(({ data }) => hexToBytes(String(data).slice(2)));
   }
 
   async #block(tag: string, signal: AbortSignal): Promise<Json> {
@@ -303,9 +339,8 @@ export class EthereumNode {
         return {};
       });
       if (result !== undefined && result !== null) return result;
-      // A gateway's 429 has no JSON-RPC error.
       const { code, message = "it refuses the request" } = (error ?? {}) as Json;
-      const isLimited = code === undefined ? !response.ok : waitedOut.includes(Number(code));
+      const isLimited = response.status === TOO_MANY_REQUESTS || waitedOut.includes(Number(code));
       if (!isLimited || retries === MAX_RETRIES)
         throw new NoResult("unreachable", `The Ethereum node says: ${message}`);
       await sleep((retries + 1) * RETRY_STEP_MS, signal);

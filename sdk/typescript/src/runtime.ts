@@ -16,7 +16,7 @@ export function runnerFor(committee: Committee): Runner {
 export const request: HttpRequest = async (url, signal, post) => {
   const method = post ? "POST" : "GET";
   const response = await fetch(url, { signal, redirect: "error", method, ...post });
-  return { ok: response.ok, body: bodyOf(response) };
+  return { ok: response.ok, status: response.status, body: bodyOf(response) };
 };
 
 /** A page cannot close a connection that `fetch` has opened. The ledger does, when it runs short. */

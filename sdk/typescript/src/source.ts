@@ -97,7 +97,7 @@ export class Source {
   async *#receive(): AsyncGenerator<Received, void> {
     const { body } = await open(this.url, this.request.path, this.#scope.signal);
     let [next, otherChars] = [this.request.firstHeight, 0];
-    for await (const text of readLines({ ok: true, body: this.#counted(body) })) {
+    for await (const text of readLines({ ok: true, status: 200, body: this.#counted(body) })) {
       const body = parseJson(text);
       if (body.type === "error") throw refusalIn(body);
       // Bytes decide which source is kept, so they must be those of batches.

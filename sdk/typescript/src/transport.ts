@@ -42,6 +42,7 @@ export type HttpRequest = (
 
 export interface HttpResponse {
   readonly ok: boolean;
+  readonly status: number;
   readonly body: AsyncIterable<Uint8Array>;
 }
 

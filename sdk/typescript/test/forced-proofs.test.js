@@ -6,7 +6,7 @@ import { json } from "node:stream/consumers";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
-import { Committee, Ledger, Sender, verifySettlementProof } from "@larkspur/sdk";
+import { Committee, Committees, Ledger, Sender, verifySettlementProof } from "@larkspur/sdk";
 
 import { EthereumNode } from "../dist/ethereum.js";
 import { verifyInbox } from "../dist/proof/settlement.js";
@@ -81,4 +81,56 @@ test("fate does not wait for a follower while the slot's round is open", async (
   const ledger = await ledgerWithAnOpenSlot(t, freezes);
   const fate = await ledger.fate(new Sender().sign(committee, "pay"), { timeoutMs: 25_000 });
   assert.equal(fate.status, "unknown");
+});
+
+/** `prove` makes one attempt at a forced proof, and `searches` lists the ranges that were asked for. */
+async function provider(t, refuse) {
+  const searches = [];
+  const note = (first, last) => (searches.push(`${first}-${last}`), refuse(first, last));
+  const { urls } = await serve(t, scriptedNode(1, note));
+  const [node, { id }] = [EthereumNode.of(Committees.from(committee), urls[0]), forced[0]];
+  const prove = async (signal = t.signal) =>
+    assert.equal((await node.forced(id, signal)).proof.id, id);
+  return { prove, searches };
+}
+
+const says = (status, body) => (response) => response.writeHead(status).end(body);
+const HALVED = ["0-63", "0-31", "0-15", "0-7", "8-15", "16-31", "16-23"];
+
+test("HTTP 429 is waited out, whatever its JSON-RPC code", async (t) => {
+  const refusals = [says(429, '{"error": {"code": -32007}}')];
+  const { prove, searches } = await provider(t, () => refusals.pop());
+  await prove();
+  assert.deepEqual(searches, ["0-63", "0-63"]);
+});
+
+for (const [status, body] of [
+  [504, "<html>Gateway Time-out</html>"],
+  [400, '{"error": "too wide"}'],
+]) {
+  test(`a search that a gateway refuses with ${status} is halved at once`, async (t) => {
+    const refuse = (first, last) => last - first >= 8 && says(status, body);
+    const { prove, searches } = await provider(t, refuse);
+    await prove();
+    assert.deepEqual(searches, HALVED);
+  });
+}
+
+test("a search goes on where it was aborted, and ends at the last transaction", async (t) => {
+  const attempts = { "0-63": new AbortController(), "16-31": new AbortController() };
+  const { prove, searches } = await provider(t, (first, last) => {
+    const attempt = attempts[`${first}-${last}`];
+    if (attempt) return (response) => (attempt.abort(), response.destroy());
+    return last - first >= 8 && answers({ error: { code: -32602 } });
+  });
+  for (const { signal } of Object.values(attempts)) await assert.rejects(prove(signal));
+  await prove();
+  assert.deepEqual(searches, HALVED);
+});
+
+test("a search that lacked an event is begun again", async (t) => {
+  const gaps = [answers({ result: [] })];
+  const { prove } = await provider(t, () => gaps.pop());
+  await assert.rejects(prove(), { name: "ProofError" });
+  await prove();
 });

@@ -33,8 +33,12 @@ _MAX_CALLS_AT_ONCE = 16
 _RATE_LIMITS = (429, -32005)
 # The pauses before a call is repeated.
 _RETRY_PAUSES_S = (0.25, 0.5, 0.75, 1.0, 1.25, 1.5, 1.75)
+# Unfinished searches are kept for this many rounds.
+_MAX_SEARCHES = 4
 
 _Block = dict[str, Any]
+# The events that a search has found in each range of blocks, or None if it had no answer for one.
+_Pages = dict[tuple[int, int], list[bytes] | None]
 
 
 class _Later(NamedTuple):
@@ -89,6 +93,7 @@ class EthereumNode:
         # Its own, so that a node that hangs holds up nothing else in the program.
         self._threads = ThreadPoolExecutor(_MAX_CALLS_AT_ONCE, "larkspur-ethereum")
         self._last_inbox: Inbox | None = None
+        self._searches: dict[int, _Pages] = {}
 
     async def digest(self, round_: int) -> bytes:
         """Raises `catching_up` if the round is not final at this node, which blames nobody."""
@@ -139,7 +144,12 @@ class EthereumNode:
         first = int.from_bytes(await ask(_CLOSED_IN_BLOCK, round_ - 1))
         last = int.from_bytes(await ask(_CLOSED_IN_BLOCK, round_))
         closed = await self._closed(round_, last, await ask(_ROUND_DIGEST, round_))
-        events = sorted(await self._events(_FORCED, round_, first, last))
+        pages = self._searches.setdefault(round_, {})
+        if len(self._searches) > _MAX_SEARCHES:
+            del self._searches[next(iter(self._searches))]
+        events = sorted(await self._forced_events(closed, pages, first, last, closed.forced))
+        # If they turn out incomplete, the next attempt must ask again.
+        self._searches.pop(round_, None)
         try:
             return decode(closed.encoded + b"".join(map(_transaction_in, events)), Inbox.read)
         except Invalid:
@@ -189,25 +199,50 @@ class EthereumNode:
                 return found
         raise Refusal("unreachable", f"the Ethereum node lacks the event of round {round_}")
 
-    async def _events(
-        self, topic: str, round_: int, first: int, last: int, *, is_half: bool = False
+    async def _forced_events(
+        self, closed: FinalRound, pages: _Pages, first: int, last: int, missing: int
     ) -> list[bytes]:
-        """The data of a round's events in these blocks. Providers limit the range of a search."""
+        """The data of a round's events in these blocks, until the `missing` ones are found.
+
+        Providers limit the range of a search, so one that had no answer is halved. Each outcome is
+        noted in `pages`, by which a later attempt goes on where this one failed or was cancelled.
+        """
+        if (first, last) not in pages:
+            # No pause helped the whole range, so that limit is not on the rate.
+            waited_out = (HTTPStatus.TOO_MANY_REQUESTS,) if pages and first < last else _RATE_LIMITS
+            try:
+                events = await self._events(_FORCED, closed.round, first, last, waited_out)
+                pages[first, last] = events
+            except _NoResult:
+                if first >= last:
+                    raise
+            finally:
+                if first < last:
+                    pages.setdefault((first, last), None)
+        if (page := pages[first, last]) is not None:
+            return page
+        middle = (first + last) // 2
+        earlier = await self._forced_events(closed, pages, first, middle, missing)
+        if (missing := missing - len(earlier)) <= 0:
+            return earlier
+        return earlier + await self._forced_events(closed, pages, middle + 1, last, missing)
+
+    async def _events(
+        self,
+        topic: str,
+        round_: int,
+        first: int,
+        last: int,
+        waited_out: tuple[int, ...] = _RATE_LIMITS,
+    ) -> list[bytes]:
+        """The data of a round's events in these blocks, by one search."""
         wanted = {"address": self._contract.address, "topics": [topic, f"0x{round_:064x}"]}
         blocks = {"fromBlock": hex(first), "toBlock": hex(last)}
-        # No pause helped the whole range, so that limit is not on the rate.
-        waited_out = (HTTPStatus.TOO_MANY_REQUESTS,) if is_half and first < last else _RATE_LIMITS
         try:
             events = await self._ask("eth_getLogs", wanted | blocks, waited_out=waited_out)
             return [bytes.fromhex(event["data"][2:]) for event in events]
         except (LookupError, TypeError, ValueError):
             raise Refusal("unreachable", "the Ethereum node's events are malformed") from None
-        except _NoResult:
-            if first >= last:
-                raise
-        middle = (first + last) // 2
-        earlier = await self._events(topic, round_, first, middle, is_half=True)
-        return earlier + await self._events(topic, round_, middle + 1, last, is_half=True)
 
     async def _block(self, tag: str) -> _Block:
         block = await self._ask("eth_getBlockByNumber", tag, False)
@@ -255,9 +290,14 @@ class EthereumNode:
     async def _exchange(self, body: str) -> Any:
         try:
             async with asyncio.timeout(self._timeout_s):
-                return json.loads(await asyncio.wrap_future(self._threads.submit(self._post, body)))
+                answer = await asyncio.wrap_future(self._threads.submit(self._post, body))
         except (OSError, HTTPException, ValueError) as error:
             raise Refusal("unreachable", f"the Ethereum node gives no answer: {error!r}") from None
+        try:
+            return json.loads(answer)
+        except ValueError:
+            # A gateway refuses in its own words.
+            raise _NoResult("unreachable", f"the Ethereum node says: {answer[:300]!r}") from None
 
     def _post(self, body: str) -> bytes:
         """It follows no redirect and uses no proxy, as whoever answers is trusted."""

@@ -43,7 +43,9 @@ function requestWith(pool: http.AgentOptions): HttpRequest {
       // With no error, which could reach a socket that has gone back to the pool and has no listener.
       const abort = () => call.destroy();
       signal.addEventListener("abort", abort);
-      call.on("response", (body) => resolve({ ok: body.statusCode === 200, body }));
+      call.on("response", (body) =>
+        resolve({ ok: body.statusCode === 200, status: body.statusCode!, body }),
+      );
       call.on("error", reject);
       call.on("close", () => {
         signal.removeEventListener("abort", abort);
