@@ -14,4 +14,4 @@ A ledger whose own clock has jumped tells no time, or a time source that it shar
 
 **Cost.** A ledger whose clock is slow, though not behind log time, can delay a start of the whole committee by 30 s. The field is new, and either side works without it, so any order of upgrade works.
 
-**What is left.** Clocks that stay ahead for over 30 s. To hold them off for good would let one wrong clock, the ledger's, stop the committee. Ethereum tells no time here, but informs no member whose clock is ahead (R19).
+**What is left.** Clocks that stay ahead for over 30 s. To hold them off for good would let one wrong clock, the ledger's, stop the committee. Ethereum tells no time here, but informs no member whose clock is ahead (R19). That proved to cover only members that restart together ([2331](2331-bug-restarts-in-a-brief-jump-took-log-time-along.md)).

@@ -152,6 +152,30 @@ fn the_committee_confirms_again_after_a_quorum_started_with_clocks_that_were_bri
     assert_recovers(&calm.with(0, 5_000, &[0, 1, 2], Fault::WrongClock(3_600_000)));
 }
 
+/// Every clock is a day ahead for 20 s, and three members restart meanwhile, one at a time.
+fn rolling_restart_in_a_brief_jump() -> Scenario {
+    let crash = Fault::Crash(larkspur_sim::LastWrite::Kept);
+    Scenario::continent(0, 4, 27)
+        .with(3_000, 20_000, &[0, 1, 2, 3], Fault::WrongClock(86_400_000))
+        .with(4_000, 500, &[0], crash)
+        .with(6_000, 500, &[1], crash)
+        .with(8_000, 500, &[2], crash)
+}
+
+#[test]
+fn the_ledgers_clock_keeps_restarts_in_a_brief_jump_from_moving_log_time() {
+    assert_recovers(&rolling_restart_in_a_brief_jump());
+}
+
+/// The ledger is out of reach, so it tells no time, as Ethereum never does. Peers inform each member
+/// that restarts (R19), and nothing disputes its clock (T5).
+#[test]
+#[should_panic(expected = "the committee did not come back")]
+fn known_issue_without_the_ledgers_clock_restarts_in_a_brief_jump_move_log_time() {
+    let scenario = rolling_restart_in_a_brief_jump();
+    assert_recovers(&scenario.with(2_000, 22_000, &[0, 1, 2, 3], Fault::LedgerCutOff));
+}
+
 /// Under load, every member drops the others' bundles for five seconds, on links that stay up. Each
 /// lane must then send its bundles again (L4).
 fn after_lost_bundles(seed: u64) -> Scenario {
