@@ -1,6 +1,14 @@
 //! Writing new chunks, filling in older ones beside that, and reading chunks back for pruning.
 
-use std::{convert::Infallible, future::pending, pin::pin, sync::Arc};
+use std::{
+    convert::Infallible,
+    future::pending,
+    pin::pin,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+};
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt, stream};
@@ -115,17 +123,31 @@ impl Archiver {
             self.shared.pruning.until_expired(expiry_ms).await;
             self.shared.pruning.until_due(&last).await;
             self.progress_when(|it| it.round >= last.round()).await;
+            let looks = AtomicU64::new(0);
+            let look = || {
+                looks.fetch_add(1, Relaxed);
+                self.read_back(&last)
+            };
             // A store that has lost an object once may show it for a moment, and lose it again.
-            while self.until_done(|| self.read_back(&last)).await > 0 {
+            while self.until_done(look).await > 0 {
                 sleep(self.shared.config.poll_interval).await;
             }
-            last
+            (last, looks.into_inner() > 1)
         };
-        let chunks = chunks_from(Chunk::of(self.oldest_own()));
-        let mut confirmed = chunks.map(confirm).buffered(CHUNKS_AT_ONCE);
+        let mut next = Chunk::of(self.oldest_own());
         loop {
-            let last = confirmed.next().await.expect("the chunks never end");
-            self.shared.pruning.confirm(&last);
+            let mut confirmed = chunks_from(next).map(confirm).buffered(CHUNKS_AT_ONCE);
+            while let Some((last, was_missed)) = confirmed.next().await {
+                self.shared.pruning.confirm(&last);
+                next = next.next();
+                // What was read back behind it may have waited for days, and been lost since.
+                if was_missed {
+                    break;
+                }
+            }
+            drop(confirmed);
+            // One of those may have been repaired just now.
+            sleep(self.shared.config.poll_interval).await;
         }
     }
 

@@ -208,3 +208,33 @@ async fn a_chunk_is_not_pruned_until_the_rounds_that_it_absorbs_have_been_read_b
     until_metric(&stage, "archive_confirmed_height", 32).await;
     assert_eq!(archive(&stage).round(Round(1)).await.unwrap().inbox, inbox);
 }
+
+#[tokio::test]
+async fn what_was_read_back_behind_a_missing_chunk_is_read_back_again() {
+    let (mut stage, mut chain, store) = archiving().await;
+    stage.config.retention = None;
+    stage.start();
+    settle_and_absorb(&stage, grow(&mut chain, 70)).await;
+    let whole = add_chunk(&mut chain);
+    stage.serve(0..4, &chain);
+    until_whole(&stage, whole).await;
+    stage.stop();
+    let first = store.peek(Object::Batches(Chunk(0))).await;
+    store.poke(Object::Batches(Chunk(0)), None).await;
+    store.behave(Behaviour::ReadOnly);
+    stage.config.retention = Some(Duration::ZERO);
+    stage.start();
+    stage.until_status("checked_round", chain.log.last.round().0.into()).await;
+    until_more_failures(&stage).await;
+
+    store.poke(Object::Batches(Chunk(1)), None).await;
+    store.poke(Object::Batches(Chunk(0)), first).await;
+    let confirmed = async || stage.metric("archive_confirmed_height").await;
+    eventually("it goes on", async || (confirmed().await > 0).then_some(())).await;
+    until_more_failures(&stage).await;
+    assert_eq!(confirmed().await, 32);
+
+    store.behave(Behaviour::Honest);
+    eventually("it repairs the second", async || (confirmed().await >= 64).then_some(())).await;
+    assert!(store.peek(Object::Batches(Chunk(1))).await.is_some());
+}
