@@ -8,7 +8,7 @@ use futures::{FutureExt, StreamExt, future::ready, stream, stream::FuturesUnorde
 use larkspur_proof::{Committees, Header, Height};
 use tokio::{
     sync::{Semaphore, watch},
-    time::sleep,
+    time::{Instant, sleep},
 };
 
 use crate::{
@@ -56,6 +56,10 @@ struct State {
 }
 
 impl PruningGate {
+    /// A log file goes only with its last chunk. So after a chunk was missed for this long, the node looks
+    /// again for all that it still keeps. A chunk that is due before it is written is missed for less.
+    pub const LONG_MISS: Duration = Duration::from_secs(10);
+
     /// Without an archive, it passes everything on at once. `prune` must not block.
     pub fn new(has_archive: bool, prune: impl Fn(Unneeded) + Send + Sync + 'static) -> Self {
         let confirmed_before_ms = if has_archive { 0 } else { u64::MAX };
@@ -92,7 +96,9 @@ impl PruningGate {
     pub fn confirm(&self, last: &Header) {
         self.update(|it| {
             it.missed.retain(|&height| height > last.height);
-            (it.confirmed, it.confirmed_before_ms) = (last.height, last.log_time_ms + 1)
+            if last.height > it.confirmed {
+                (it.confirmed, it.confirmed_before_ms) = (last.height, last.log_time_ms + 1);
+            }
         });
     }
 
@@ -120,52 +126,64 @@ impl PruningGate {
         });
     }
 
-    /// Confirms each chunk from that of `oldest` on, once it is due and `copies` archives have it at two
-    /// looks in a row. That is as late as can be, because a store may forget what it once showed.
+    /// Confirms each chunk from that of the log's `oldest` height on, once it is due and `copies` archives
+    /// have it at two looks in a row. That is late, because a store may forget what it once showed.
     pub async fn run<F: Future<Output = Option<Header>>>(
         &self,
         (archives, copies): (&Archives, usize),
-        oldest: Height,
+        oldest: impl Fn() -> Height,
         own_header: impl Fn(Height) -> F,
         reads_whole: impl Fn(Chunk) -> bool,
     ) -> Infallible {
-        let (own_header, reads_whole) = (&own_header, &reads_whole);
+        let (oldest, own_header, reads_whole) = (&oldest, &own_header, &reads_whole);
         // Only the first few chunks that have yet to be found are looked for, and only a few are in memory.
         let [searches, reads] = &[(); 2].map(|()| Arc::new(Semaphore::new(CHUNKS_AHEAD)));
         let take_turn =
             |chunk| searches.clone().acquire_owned().map(move |it| (Chunk(chunk), it.ok()));
+        // Gives nothing if the looks must begin again at the start of the log.
         let find = |(chunk, mut search): (Chunk, Option<_>)| async move {
             let is_settled = |state: &State| chunk.last() <= state.unneeded.settled;
             _ = self.state.subscribe().wait_for(is_settled).await;
-            let (mut pause, mut was_found, mut was_missed) = (PAUSES[0], false, false);
+            let (mut pause, mut was_found, mut first_miss) = (PAUSES[0], false, None);
             loop {
                 if let Some(last) = own_header(chunk.last()).await {
                     self.until_due(&last).await;
                     let _read = reads.acquire().await;
-                    if !archives.have(copies, (oldest, &last), reads_whole(chunk)).await {
-                        (was_found, was_missed) = (false, true);
+                    let (from, began) = (oldest().min(last.height), Instant::now());
+                    if !archives.have(copies, (from, &last), reads_whole(chunk)).await {
+                        (was_found, first_miss) = (false, first_miss.or(Some(began)));
                         self.update(|state| _ = state.missed.insert(last.height));
                     } else if std::mem::replace(&mut was_found, true) {
-                        return (last, was_missed);
+                        let is_long = first_miss.is_some_and(|it| it.elapsed() >= Self::LONG_MISS);
+                        return (!is_long).then_some((last, first_miss.is_some()));
                     } else {
                         drop(search.take());
                         pause = SECOND_LOOK;
                     }
+                } else if oldest() > chunk.last() {
+                    // The store was still deleting what had been confirmed before.
+                    return None;
                 }
                 sleep(pause).await;
                 pause = PAUSES[1].min(pause * 2);
             }
         };
         let confirm = async {
-            let mut next = self.first_unconfirmed(oldest).await;
+            let mut next = self.first_unconfirmed(oldest()).await;
             loop {
                 let chunks = stream::iter(next.0..).then(take_turn);
                 let mut found = pin!(chunks.map(find).buffered(CHUNKS_BETWEEN_LOOKS));
-                while let Some((last, was_missed)) = found.next().await {
-                    self.note.write(last.height.0.to_be_bytes().into()).await;
+                while let Some(found) = found.next().await {
+                    let Some((last, was_missed)) = found else {
+                        next = self.first_unconfirmed(oldest()).await;
+                        break;
+                    };
+                    if last.height > self.confirmed() {
+                        self.note.write(last.height.0.to_be_bytes().into()).await;
+                    }
                     self.confirm(&last);
                     next = next.next();
-                    // What was found behind it may have waited for days, and been lost since.
+                    // What was found behind it may have been lost since.
                     if was_missed {
                         break;
                     }

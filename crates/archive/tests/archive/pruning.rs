@@ -29,7 +29,7 @@ async fn looks_until_confirmed(object: Object, is_intact: &[bool]) -> Option<usi
     };
     let archives = Archives::from_iter([stage.archive.clone()]);
     tokio::select! {
-        never = gate.run((&archives, 1), Height(33), own_header, |_| false) => match never {},
+        never = gate.run((&archives, 1), || Height(33), own_header, |_| false) => match never {},
         _ = is_confirmed.wait_for(|&it| it) => Some(*looks.borrow()),
         _ = looked.wait_for(|&it| it > is_intact.len()) => None,
     }
@@ -83,8 +83,44 @@ async fn what_was_found_behind_a_missing_chunk_is_looked_for_again() {
     };
     let archives = Archives::from_iter([stage.archive.clone()]);
     tokio::select! {
-        never = gate.run((&archives, 1), Height(1), own_header, |_| false) => match never {},
+        never = gate.run((&archives, 1), || Height(1), own_header, |_| false) => match never {},
         () = play => assert_eq!(gate.confirmed(), first.last()),
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_is_kept_before_a_chunk_that_was_long_missed_is_looked_for_again() {
+    let chain = Chain::of(64);
+    let (stage, gate) = (Stage::with(&chain).await, PruningGate::new(true, |_| ()));
+    let [first, second] = [0, 1].map(Chunk);
+    let lose = async |chunk| {
+        let good = stage.store.peek(Object::Batches(chunk)).await;
+        stage.store.poke(Object::Batches(chunk), None).await;
+        good
+    };
+    let (good, oldest) = (lose(second).await, Cell::new(Height(1)));
+    let (before_log_time_ms, before_expiry_ms) = (u64::MAX, u64::MAX);
+    gate.release(Unneeded { settled: second.last(), before_log_time_ms, before_expiry_ms });
+    let own_header = async |height: Height| {
+        (height >= oldest.get()).then(|| chain.batches[height.0 as usize - 1].header().clone())
+    };
+    let state_after_a_minute = async || {
+        sleep(Duration::from_secs(60)).await;
+        (gate.confirmed(), gate.awaited())
+    };
+    let play = async {
+        assert_eq!(state_after_a_minute().await, (first.last(), second.last()));
+        lose(first).await;
+        stage.store.poke(Object::Batches(second), good).await;
+        assert_eq!(state_after_a_minute().await, (first.last(), first.last()));
+        // What the store has deleted meanwhile is not waited for.
+        oldest.set(second.first());
+        assert_eq!(state_after_a_minute().await, (second.last(), Height(0)));
+    };
+    let archives = Archives::from_iter([stage.archive.clone()]);
+    tokio::select! {
+        never = gate.run((&archives, 1), || oldest.get(), own_header, |_| false) => match never {},
+        () = play => {}
     }
 }
 
@@ -101,7 +137,7 @@ pub async fn confirms(stage: &Stage, chain: &Chain, oldest: u64) -> bool {
         }
     };
     tokio::select! {
-        never = gate.run((&archives, 1), Height(oldest), async |_| Some(last.clone()), |_| true) => match never {},
+        never = gate.run((&archives, 1), || Height(oldest), async |_| Some(last.clone()), |_| true) => match never {},
         () = decided => !gate.is_held_up(),
     }
 }

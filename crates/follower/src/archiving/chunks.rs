@@ -12,9 +12,9 @@ use std::{
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt, stream};
-use larkspur_archive::{Chunk, EncodedChunk, Fault, Object};
+use larkspur_archive::{Chunk, EncodedChunk, Fault, Object, PruningGate};
 use larkspur_proof::{Batch, CertifiedHeader, Header, Height, Round, codec::Codec};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::{Archiver, Backfill, Failure, Item, supply};
 use crate::shared::Shared;
@@ -116,14 +116,15 @@ impl Archiver {
 
     /// Reads each chunk back as late as it can, because a store may forget what it once showed.
     pub(super) async fn confirm_chunks(&self) -> Infallible {
+        // Gives nothing if the reading must begin again at the start of the log.
         let confirm = |chunk: Chunk| async move {
             self.written_when(|header| header.height >= chunk.last()).await;
             self.shared.tip_when(|tip| tip.height >= chunk.last()).await;
-            let (last, expiry_ms) = self.until_done(|| self.own_header(chunk.last())).await;
+            let (last, expiry_ms) = self.until_done(|| self.own_header(chunk.last())).await?;
             self.shared.pruning.until_expired(expiry_ms).await;
             self.shared.pruning.until_due(&last).await;
             self.progress_when(|it| it.round >= last.round()).await;
-            let looks = AtomicU64::new(0);
+            let (looks, began) = (AtomicU64::new(0), Instant::now());
             let look = || {
                 looks.fetch_add(1, Relaxed);
                 self.read_back(&last)
@@ -132,15 +133,20 @@ impl Archiver {
             while self.until_done(look).await > 0 {
                 sleep(self.shared.config.poll_interval).await;
             }
-            (last, looks.into_inner() > 1)
+            let was_missed = looks.into_inner() > 1;
+            (!was_missed || began.elapsed() < PruningGate::LONG_MISS).then_some((last, was_missed))
         };
         let mut next = Chunk::of(self.oldest_own());
         loop {
             let mut confirmed = chunks_from(next).map(confirm).buffered(CHUNKS_AT_ONCE);
-            while let Some((last, was_missed)) = confirmed.next().await {
+            while let Some(found) = confirmed.next().await {
+                let Some((last, was_missed)) = found else {
+                    next = Chunk::of(self.oldest_own());
+                    break;
+                };
                 self.shared.pruning.confirm(&last);
                 next = next.next();
-                // What was read back behind it may have waited for days, and been lost since.
+                // What was read back behind it may have been lost since.
                 if was_missed {
                     break;
                 }
@@ -217,13 +223,13 @@ impl Archiver {
         self.shared.reader.heights().map_or(Height(1), |kept| *kept.start())
     }
 
-    /// With the latest expiry of the ids up to there.
-    async fn own_header(&self, height: Height) -> Result<(Header, u64), Failure> {
+    /// With the latest expiry of the ids up to there, or `None` if it is pruned.
+    async fn own_header(&self, height: Height) -> Result<Option<(Header, u64)>, Failure> {
         let read = move |Shared { reader, .. }: &Shared| {
-            Ok(reader.header(height)?.zip(Some(reader.latest_expiry_ms(height)?)))
+            let Some(header) = reader.header(height)? else { return Ok(None) };
+            Ok(Some((header, reader.latest_expiry_ms(height)?)))
         };
-        let header = self.shared.off_thread(read).await?;
-        Ok(header.expect("a batch is not pruned before its chunk is confirmed"))
+        Ok(self.shared.off_thread(read).await?)
     }
 
     /// Others supply the heights that the follower has skipped or pruned.

@@ -4,7 +4,7 @@ use std::{fs, sync::Arc, time::Duration};
 
 use futures::StreamExt;
 use larkspur_archive::{
-    Archive, Chunk, Object,
+    Archive, Chunk, Object, PruningGate,
     fixtures::{Behaviour, FaultyStore},
 };
 use larkspur_follower::Role;
@@ -209,8 +209,9 @@ async fn a_chunk_is_not_pruned_until_the_rounds_that_it_absorbs_have_been_read_b
     assert_eq!(archive(&stage).round(Round(1)).await.unwrap().inbox, inbox);
 }
 
-#[tokio::test]
-async fn what_was_read_back_behind_a_missing_chunk_is_read_back_again() {
+/// The follower waits for the chunk `missing`, for at least `wait`. Then the archive loses another, and
+/// gets that one back. The follower must not confirm both until it has repaired the other.
+async fn assert_read_back_again(missing: Chunk, wait: Duration, lost: Chunk) {
     let (mut stage, mut chain, store) = archiving().await;
     stage.config.retention = None;
     stage.start();
@@ -219,22 +220,40 @@ async fn what_was_read_back_behind_a_missing_chunk_is_read_back_again() {
     stage.serve(0..4, &chain);
     until_whole(&stage, whole).await;
     stage.stop();
-    let first = store.peek(Object::Batches(Chunk(0))).await;
-    store.poke(Object::Batches(Chunk(0)), None).await;
+    let good = store.peek(Object::Batches(missing)).await;
+    store.poke(Object::Batches(missing), None).await;
     store.behave(Behaviour::ReadOnly);
     stage.config.retention = Some(Duration::ZERO);
     stage.start();
-    stage.until_status("checked_round", chain.log.last.round().0.into()).await;
-    until_more_failures(&stage).await;
-
-    store.poke(Object::Batches(Chunk(1)), None).await;
-    store.poke(Object::Batches(Chunk(0)), first).await;
     let confirmed = async || stage.metric("archive_confirmed_height").await;
-    eventually("it goes on", async || (confirmed().await > 0).then_some(())).await;
+    let until_confirmed = async |height| {
+        eventually("it goes on", async || (confirmed().await >= height).then_some(())).await;
+    };
+    stage.until_status("checked_round", chain.log.last.round().0.into()).await;
+    until_confirmed(missing.first().0 - 1).await;
     until_more_failures(&stage).await;
+    tokio::time::sleep(wait).await;
+
+    store.poke(Object::Batches(lost), None).await;
+    until_more_failures(&stage).await;
+    store.poke(Object::Batches(missing), good).await;
+    until_confirmed(32).await;
+    for _ in 0..3 {
+        until_more_failures(&stage).await;
+    }
     assert_eq!(confirmed().await, 32);
 
     store.behave(Behaviour::Honest);
-    eventually("it repairs the second", async || (confirmed().await >= 64).then_some(())).await;
-    assert!(store.peek(Object::Batches(Chunk(1))).await.is_some());
+    until_confirmed(64).await;
+    assert!(store.peek(Object::Batches(lost)).await.is_some());
+}
+
+#[tokio::test]
+async fn what_was_read_back_behind_a_missing_chunk_is_read_back_again() {
+    assert_read_back_again(Chunk(0), Duration::ZERO, Chunk(1)).await;
+}
+
+#[tokio::test]
+async fn what_is_kept_before_a_chunk_that_was_long_missed_is_read_back_again() {
+    assert_read_back_again(Chunk(1), PruningGate::LONG_MISS, Chunk(0)).await;
 }

@@ -32,18 +32,20 @@ impl Ledger {
     /// It never ends. The ledger reads every chunk whole, as members may have pruned theirs long ago.
     pub(super) fn prune(self: &Arc<Self>, pruning: Option<Pruning>) -> BoxFuture<'static, ()> {
         let Some(Pruning { copies, retention_seconds }) = pruning else { return pending().boxed() };
-        let (ledger, gate, [first, second]) =
-            (self.clone(), self.gate(), self.batches.stores.oldest());
-        // An earlier run has confirmed each chunk of which either store has pruned anything. Nobody
+        let (ledger, gate, stores) = (self.clone(), self.gate(), self.batches.stores.clone());
+        // Each chunk of which either store has pruned anything has been confirmed. Nobody
         // could write such a chunk again, so to check it anew could only stop pruning for good.
-        let unconfirmed = Chunk((first.max(second).0 - 1).div_ceil(Chunk::LEN)).first();
+        let oldest = move || {
+            let [first, second] = stores.oldest();
+            Chunk((first.max(second).0 - 1).div_ceil(Chunk::LEN)).first()
+        };
         let batches = self.batches.clone();
         let header = move |height| {
             let batches = batches.clone();
             spawn_blocking(move || batches.header(height).ok()).map(|it| it.ok().flatten())
         };
         let prune = async move {
-            let confirm = gate.run((&ledger.archives, copies.get()), unconfirmed, header, |_| true);
+            let confirm = gate.run((&ledger.archives, copies.get()), oldest, header, |_| true);
             tokio::join!(confirm, ledger.release_unneeded(&gate, retention_seconds));
         };
         prune.boxed()
