@@ -5,14 +5,15 @@ use std::{
     net::SocketAddr,
     num::NonZero,
     path::{Path, PathBuf},
+    sync::Arc,
     time::Duration,
 };
 
 use anyhow::Context;
 use larkspur_api::server::Tls;
-use larkspur_archive::Access;
+use larkspur_archive::{Access, Archive};
 use larkspur_ledger::{Config, Directories, DiskError, Pruning, Restored, Service, ServiceError};
-use larkspur_proof::Round;
+use larkspur_proof::{Committee, Round};
 
 use crate::{
     archive,
@@ -175,12 +176,13 @@ async fn restore(args: Restore, output: Output) -> Result {
     check_archives(&args.archive, args.archive_copies.unwrap_or(NonZero::<usize>::MIN))?;
     // One missing directory must not stop a restore from the others.
     let access = if args.archive.len() > 1 { Access::Await } else { Access::Read };
-    let open = |url: &String| archive::open(url, access, committee.clone().into());
+    let dirs = Directories { data: args.data, mirror: args.mirror };
+    let open = |url: &String| open_archive(url, access, &committee, &dirs);
     let archives = args.archive.iter().map(open).collect::<Result<Vec<_>>>()?;
     let config = Config {
         committee,
         key: larkspur_ledger::load_key(&args.key)?,
-        dirs: Directories { data: args.data, mirror: args.mirror },
+        dirs,
         // It closes no round of its own.
         round_length: Duration::from_secs(60),
         signing_delay: SIGNING_DELAY,
@@ -208,6 +210,17 @@ async fn restore(args: Restore, output: Output) -> Result {
     output.print(&json, text)
 }
 
+/// The ledger prunes by it, so `dirs` remember which archive they have seen there (X15).
+fn open_archive(
+    url: &str,
+    access: Access,
+    committee: &Arc<Committee>,
+    dirs: &Directories,
+) -> Result<Archive> {
+    let archive = archive::open(url, access, committee.clone().into())?;
+    Ok(archive.remembered_in([dirs.data.as_path(), &dirs.mirror], &url.parse()?))
+}
+
 fn check_archives(urls: &[String], copies: NonZero<usize>) -> Result {
     if copies.get() > urls.len().max(1) {
         return Err(anyhow::anyhow!("--archive-copies is more than the number of archives"))
@@ -226,10 +239,8 @@ async fn serve(committee: &CommitteeArg, args: Serve, environment: Environment) 
     let choice = args.disown_once.as_deref();
     let disowned = choice.map(read_disowned).transpose()?.flatten();
     let committee = committee.load()?;
-    let open = |url: &String| {
-        let archive = archive::open(url, Access::Await, committee.clone().into())?;
-        Ok(archive.remembered_in([args.data.as_path(), &mirror], &url.parse()?))
-    };
+    let dirs = Directories { data: args.data, mirror };
+    let open = |url: &String| open_archive(url, Access::Await, &committee, &dirs);
     let archives = args.archive.iter().map(open).collect::<Result<_>>()?;
     let pruning =
         Pruning { copies: args.archive_copies, retention_seconds: args.retention_seconds };
@@ -237,7 +248,7 @@ async fn serve(committee: &CommitteeArg, args: Serve, environment: Environment) 
     let service = Service::open(Config {
         committee,
         key,
-        dirs: Directories { data: args.data, mirror },
+        dirs,
         round_length: args.round_seconds,
         // Less than a round, so that what is forced meanwhile is still final within two.
         signing_delay: SIGNING_DELAY.min(args.round_seconds.saturating_mul(3) / 4),

@@ -6,14 +6,18 @@ use larkspur_api::v1;
 use larkspur_archive::{Chunk, Object};
 use larkspur_harness::{cluster::Options, faults::Action, layout::Setting};
 use larkspur_proof::{Height, MemberId};
-use tokio::process::Child;
+use rustix::{
+    fs::{CWD, FileType, Mode, mknodat},
+    process::{Pid, Signal, kill_process},
+};
+use tokio::process::{Child, Command};
 
 use crate::{
     archives::until_pruned,
     followers::start_follower,
     old_ledger::ledger_with,
     settlement::{fill_files, forgetful, released_at_ms, settle_past},
-    stage::{Stage, larkspur, until},
+    stage::{BINARY, Stage, larkspur, until},
 };
 
 const WRITER: &str = "--data follower --archive archive";
@@ -184,6 +188,44 @@ async fn nobody_prunes_by_an_archive_that_a_wiped_follower_has_begun_under_a_mou
     fs::write(archive.join("mounted"), "").unwrap();
     let _follower = start_follower(&stage, WRITER).await;
     until_pruned(&stage, 0..4, unarchived).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restore_does_not_prune_a_backup_by_another_archive_than_its_ledger_has_seen() {
+    let mut stage = Stage::start(options()).await;
+    let mut ledger = restart_ledger_with_archive(&mut stage).await;
+    let (mut follower, _) = start_follower(&stage, WRITER).await;
+    let (layout, archive) = (stage.cluster.layout(), path(&stage, "archive"));
+    let files = |dir: PathBuf| fs::read_dir(dir).unwrap().map(|it| it.unwrap().path());
+    let is_note = |it: PathBuf| it.file_name().unwrap().to_string_lossy().starts_with("archive-");
+    until("it notes the archive", async || files(layout.ledger_data()).any(is_note)).await;
+    fs::write(path(&stage, "marker"), "another").unwrap();
+    fs::rename(path(&stage, "marker"), archive.join("mounted")).unwrap();
+    fill_files(&stage).await;
+    old_batch(&stage).await;
+    let pid = Pid::from_raw(ledger.id().unwrap() as i32).unwrap();
+    kill_process(pid, Signal::TERM).unwrap();
+    ledger.wait().await.unwrap();
+
+    // A restore prunes only while it runs. This one waits for a chunk that its backup lacks.
+    let lacked = Chunk::of(stage.till.confirm(1).await[0].header().height).next();
+    until_archived(&stage, lacked.last()).await;
+    follower.kill().await.unwrap();
+    let pipe = archive.join(Object::Batches(lacked).to_string());
+    fs::remove_file(&pipe).unwrap();
+    mknodat(CWD, &pipe, FileType::Fifo, Mode::RWXU, 0).unwrap();
+    let store = files(layout.ledger_data().join("batches"));
+    let oldest = store.filter(|it| it.extension().is_some_and(|it| it == "log")).min().unwrap();
+    let mut restore = Command::new(BINARY);
+    restore.args("ledger restore --archive-copies 1 --retention-seconds 1".split(' '));
+    restore.arg("--committee").arg(layout.committee()).arg("--key").arg(layout.ledger_key());
+    restore.arg("--data").arg(layout.ledger_data()).arg("--mirror").arg(layout.ledger_mirror());
+    let log = path(&stage, "restore.log");
+    restore.arg("--archive").arg(archive).stderr(fs::File::create(&log).unwrap());
+    let _restore = restore.kill_on_drop(true).spawn().unwrap();
+    let warns = || fs::read_to_string(&log).unwrap().contains("begun anew");
+    until("it decides", async || !oldest.exists() || warns()).await;
+    assert!(oldest.exists(), "it prunes by what a volume may hide");
 }
 
 #[tokio::test(flavor = "multi_thread")]
