@@ -11,12 +11,17 @@ pub enum Error {
     /// The server declined, or could not be reached.
     #[error(transparent)]
     Refused(#[from] Refusal),
-    /// A proof does not verify, or proves something other than what was asked.
-    #[error("a proof is false: {0}")]
+    /// A proof does not verify, or proves something other than what was asked. With `NeedsChain`
+    /// it could not be checked at all.
+    #[error("{}{}", verdict(.0), .0)]
     FalseProof(#[from] larkspur_proof::Error),
     /// Two proofs verify, and cannot both be true. Keep them, stop, and raise the alarm.
     #[error("CONTRADICTION, more than f members are faulty: {0}")]
     Contradiction(Box<Contradiction>),
+}
+
+fn verdict(error: &larkspur_proof::Error) -> &'static str {
+    if *error == larkspur_proof::Error::NeedsChain { "" } else { "a proof is false: " }
 }
 
 /// What must never happen while at most f members are faulty.
@@ -116,4 +121,17 @@ pub(crate) async fn answer<T>(
     call: impl Future<Output = tonic::Result<tonic::Response<T>>>,
 ) -> Result<T, Error> {
     Ok(tokio::time::timeout(limit, call).await.map_err(|_| Error::timed_out())??.into_inner())
+}
+
+#[cfg(test)]
+mod tests {
+    use larkspur_proof::Error::{Malformed, NeedsChain};
+
+    use super::Error;
+
+    #[test]
+    fn a_missing_ethereum_node_is_not_called_a_false_proof() {
+        assert_eq!(Error::from(NeedsChain).to_string(), NeedsChain.to_string());
+        assert!(Error::from(Malformed("it is cut")).to_string().starts_with("a proof is false: "));
+    }
 }

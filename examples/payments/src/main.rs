@@ -72,7 +72,7 @@ struct Run {
     /// Read the log from this follower. Repeat it to name more [default: any member]
     #[arg(long, value_name = "URL")]
     follower: Vec<String>,
-    /// Execute only what the ledger has settled
+    /// Execute only what the ledger has settled. Not on Ethereum
     // Gains a log that no number of faulty members can revoke. Off because it runs up to two rounds
     // behind. Turn it on where finality matters more than delay. Its cost was not measured (journal
     // 130).
@@ -100,7 +100,13 @@ async fn run(args: Run) -> Result<()> {
         format!("cannot read {path}: pass --committee, or start `larkspur dev`")
     })?;
     let options = Options { follower_urls: args.follower, ..Options::default() };
-    let client = Client::new(Arc::new(Committee::from_json(&committee)?), options)?;
+    let committee = Arc::new(Committee::from_json(&committee)?);
+    ensure!(
+        !args.settled_only || committee.file().ledger.key().is_some(),
+        "this network settles on Ethereum, and this program has no Ethereum node with which to \
+         check a round: leave out --settled-only"
+    );
+    let client = Client::new(committee, options)?;
     let finality = if args.settled_only { Finality::Settled } else { Finality::Certified };
     let runner = Runner::new(client.clone(), finality);
 
@@ -141,4 +147,29 @@ fn audit(data: &Path) -> Result<()> {
     let supply = summary.supply.to_string();
     println!("{}", json!({ "state_hash": hash, "accounts": accounts, "supply_cents": supply }));
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use larkspur_proof::fixtures::Fixture;
+
+    use super::*;
+
+    /// The test holds the only address that it names, so a copy that does not refuse fails to listen.
+    #[test]
+    fn settled_only_is_refused_on_ethereum_before_anything_is_made() {
+        let (dir, fixture) = (tempfile::tempdir().unwrap(), Fixture::new(4).on_chain());
+        let taken = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let (listen, mut file) = (taken.local_addr().unwrap(), fixture.committee.file().clone());
+        file.ledger.url = format!("http://{listen}");
+        file.members.iter_mut().for_each(|it| it.url = file.ledger.url.clone());
+        let [committee, data] = ["committee.json", "data"].map(|it| dir.path().join(it));
+        fs::write(&committee, serde_json::to_string(&file).unwrap()).unwrap();
+        let (issuer, follower) = (fixture.sender.public(), Vec::new());
+        let args =
+            Run { committee, issuer, data: data.clone(), listen, follower, settled_only: true };
+        let error = run(args).unwrap_err().to_string();
+        assert!(error.contains("leave out --settled-only"), "{error}");
+        assert!(!data.exists());
+    }
 }
