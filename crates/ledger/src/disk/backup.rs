@@ -14,7 +14,9 @@ use super::{
     open::{commit_point, find_stores},
     restore::FoundStore,
     rounds::ROUND_BYTES,
-    target, unplaced, validity,
+    target,
+    unplaced::{self, Committed},
+    validity,
 };
 
 /// So many headers are written with one sync.
@@ -76,8 +78,10 @@ pub(crate) fn mend_backup(
     if !dirs.both().iter().all(|dir| dir.join(target::FILE_NAME).exists()) {
         target::write(dirs, &Default::default())?;
     }
-    if point.forced_end < intact || point.round < newest_round {
-        unplaced::save(dirs, &rounds, (point.round, newest_round), (open_start, intact))?;
+    let committed = saved.map(Committed::of).unwrap_or_default();
+    if point.forced_end < intact || point.round < newest_round || Committed::of(point) < committed {
+        let cut = (point.round, newest_round);
+        unplaced::save(dirs, &rounds, cut, (open_start, intact), committed)?;
     }
     let ends = [point.round.0 * ROUND_BYTES, point.forced_end, listed.0 * HEADER_BYTES];
     for (file, end) in [&rounds.rounds, &rounds.forced, &headers].into_iter().zip(ends) {

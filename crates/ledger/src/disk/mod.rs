@@ -68,7 +68,7 @@ pub(crate) use self::{
     rewind::rewind,
     rounds::Rounds,
     skipping::Skipping,
-    unplaced::Unplaced,
+    unplaced::{Committed, Unplaced},
     validity::create_old_copy,
 };
 use self::{

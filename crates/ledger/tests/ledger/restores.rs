@@ -314,6 +314,71 @@ async fn a_torn_backup_that_lacks_the_transactions_of_its_signed_rounds_needs_it
     assert_eq!(ledger.force(&forced).await, Ok(Receipt(at(2, 0))));
 }
 
+/// A restored backup whose `early` files were copied first. Only the commit point in `batches/` says that
+/// `rounds` more have closed, and that a slot was given after them. A quorum has called, and saw none of it.
+async fn restored_with_earlier(early: &[&str], rounds: usize) -> (Story, Transaction) {
+    let mut story = Story::of(1).await;
+    let paths = early.iter().flat_map(|name| story.ledger.copies(name));
+    let early = Vec::from_iter(paths.map(|path| (fs::read(&path).unwrap(), path)));
+    for _ in 0..rounds {
+        story.inboxes.push(story.ledger.close().await);
+    }
+    let [forced] = story.ledger.transactions();
+    story.ledger.force(&forced).await.unwrap();
+    story.ledger.stop();
+    early.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
+    for _ in 0..2 {
+        story.restore(&[]).await.unwrap();
+    }
+    story.ledger.start().unwrap();
+    for member in 0..4 {
+        call(&story.ledger, member, seen(&story.inboxes[0].round)).await.unwrap();
+    }
+    (story, forced)
+}
+
+/// Waits until the ledger has heard the members, and has either gone on or found that it `lacks` something.
+async fn assert_waits_for(ledger: &TestLedger, lacks: &str) {
+    let has_gone_on = async || ledger.metric("catching_up").await == 0;
+    let says_so = async || ledger.admin("GET /readyz").await.contains(&format!("lacks {lacks}"));
+    eventually("it decides", async || has_gone_on().await || says_so().await).await;
+    let forced = ledger.force(&ledger.transactions::<1>()[0]).await;
+    assert_eq!(forced, Err(larkspur_api::Code::CatchingUp), "it signs in a place that is taken");
+}
+
+#[tokio::test]
+async fn a_torn_backup_waits_for_the_rounds_that_only_its_commit_point_names() {
+    let (Story { ledger, inboxes, .. }, forced) = restored_with_earlier(&["rounds"], 2).await;
+    assert_waits_for(&ledger, "round 2").await;
+    for inbox in &inboxes[1..] {
+        call(&ledger, 0, seen(&inbox.round)).await.unwrap();
+    }
+    eventually("it catches up", async || ledger.metric("catching_up").await == 0).await;
+    assert_eq!(ledger.inclusion(&forced).await, Ok(Receipt(at(4, 0))));
+}
+
+#[tokio::test]
+async fn a_torn_backup_goes_on_without_what_its_commit_point_names_only_once_that_is_disowned() {
+    let goes_on = async |early: &[&str], rounds: usize, lacks: &str, last: u64| {
+        let mut ledger = restored_with_earlier(early, rounds).await.0.ledger;
+        for disowned in [last - 1, last] {
+            ledger.disowned_through = Round(disowned);
+            ledger.restart();
+            for member in 0..4 {
+                call(&ledger, member, Default::default()).await.unwrap();
+            }
+            if disowned < last {
+                assert_waits_for(&ledger, lacks).await;
+            }
+        }
+        assert_eq!(ledger.force(&ledger.transactions::<1>()[0]).await, Ok(Receipt(at(2, 0))));
+    };
+    tokio::join!(
+        goes_on(&["forced", "rounds"], 2, "round 2", 3),
+        goes_on(&["forced"], 0, "the forced transaction of slot 2:0", 2),
+    );
+}
+
 /// Its `batches/` was copied first, and lacks a settled batch whose ids have not expired.
 #[tokio::test]
 async fn a_torn_backup_keeps_its_slots_while_a_settled_batch_awaits_repair() {

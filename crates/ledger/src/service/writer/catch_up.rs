@@ -12,7 +12,7 @@ use larkspur_proof::{
 
 use super::{InboxShares, Note, Writer};
 use crate::{
-    disk::DiskError,
+    disk::{Committed, DiskError},
     excerpt::{Excerpt, SignedSlots, Wanted},
     witness::Seen,
 };
@@ -50,6 +50,8 @@ pub(super) struct CatchUp {
     pub(super) target: Seen,
     /// It must also come as far as the run note says that the ledger has released (G22j).
     note: Note,
+    /// And as far as the commit point of a torn backup (G29).
+    committed: Committed,
     /// The note's rounds. Witnesses are heard first, as they may know of a run on another machine.
     noted_rounds: BTreeMap<Round, FinalRound>,
     /// Whether it has ever come to a stop, after which it takes drafts also before the target.
@@ -107,13 +109,22 @@ impl Writer {
         if target != Seen::default() && is_passed {
             return self.disk.remove_target().map(|()| None);
         }
-        if target != Seen::default() && newest <= disowned_through {
+        let unplaced = self.disk.keep_unplaced()?;
+        let last = |it: &Committed| it.round.max(self.state.open_round());
+        let committed = unplaced.as_ref().map(|it| it.committed);
+        let committed =
+            committed.filter(|it| self.disk.is_short_of(*it) && last(it) > disowned_through);
+        if target != Seen::default() && newest <= disowned_through && committed.is_none() {
             self.has_disowned_target = true;
             return Ok(None);
         }
         tracing::error!("the directories are an old copy, and have not caught up yet");
-        self.unplaced = self.disk.keep_unplaced()?;
+        if let Some(round) = committed.as_ref().map(last) {
+            tracing::warn!(%round, "by the backup's commit point, the ledger has signed in this round");
+        }
+        self.unplaced = unplaced;
         self.raise_target(target.clone())?;
+        self.catch_up.iter_mut().for_each(|it| it.committed = committed.unwrap_or_default());
         let signed = self.unplaced.as_mut().map(|it| std::mem::take(&mut it.rounds));
         // The newest first, so that the target is saved once.
         for round in signed.into_iter().flatten().rev() {
@@ -255,7 +266,7 @@ impl Writer {
     pub(super) fn lack(&self) -> Option<Lack> {
         let (next, posted) = (self.state.next_slot(), self.state.posted().height);
         let drafted = self.chosen_draft().map(|it| it.end).unwrap_or_default();
-        let end = self.catch_up.as_ref()?.end().max(drafted).max(self.absorbed_end());
+        let end = self.catch_up.as_ref()?.end().max(drafted).max(self.backup_end());
         Some(match self.next_round() {
             _ if next >= end => Lack::Members,
             Some((round, _)) if round.header.settled_height > posted => Lack::Batch(posted.next()),
@@ -264,9 +275,13 @@ impl Writer {
         })
     }
 
-    /// The batches of a torn backup can have absorbed rounds that it lacks (G29). It must not sign those anew.
-    fn absorbed_end(&self) -> Position {
-        Position { round: self.state.posted().round().next(), offset: 0 }
+    /// A torn backup can lack rounds that its batches have absorbed, and rounds and slots that its commit point
+    /// covers (G29). It must not sign those anew. Of the slots, it can only tell whether one more is missing.
+    fn backup_end(&self) -> Position {
+        let committed = self.catch_up.as_ref().map(|it| it.committed).unwrap_or_default();
+        let round = self.state.posted().round().max(committed.round).next();
+        let missing = self.disk.is_short_of(committed).then(|| self.state.next_slot().plus(1));
+        Position { round, offset: 0 }.max(missing.unwrap_or_default())
     }
 
     /// Ends the catch-up at its target, but only once members have shown what they have.
@@ -274,10 +289,10 @@ impl Writer {
     pub(super) fn finish_catch_up(&mut self) -> Result<Option<Wanted>, DiskError> {
         let is_waiting = self.turnout.is_none_or(|turnout| self.awaits_draft(turnout));
         let (slot, is_in_lull) = (self.state.next_slot(), self.is_in_lull());
-        let absorbed_end = self.absorbed_end();
+        let backup_end = self.backup_end();
         let Some(catch_up) = &mut self.catch_up else { return Ok(None) };
         catch_up.has_had_lull |= is_in_lull;
-        let (end, known) = (catch_up.end().max(absorbed_end), catch_up.known_slots());
+        let (end, known) = (catch_up.end().max(backup_end), catch_up.known_slots());
         if !is_waiting && self.restore_open_slots_from_backup(end, &known) {
             return self.sync().and_then(|()| self.finish_catch_up());
         }
