@@ -878,6 +878,19 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [2288](2288-bug-checks-on-other-cores-shared-their-seats.md) Checks on different cores shared their seats.
 - [2289](2289-bug-a-follower-that-was-killed-at-its-first-start-never-archived.md) A follower that was killed at its first start never archived.
 - [2298](2298-the-last-check-of-a-record.md) The last check of a record against the promises.
+- [2330](2330-bug-a-wiped-member-said-no-seat.md) A wiped member that had a seat said `no_seat`.
+- [2331](2331-bug-restarts-in-a-brief-jump-took-log-time-along.md) Without the ledger's clock, restarts in a brief jump took log time along.
+- [2340](2340-bug-a-restore-pruned-by-an-archive-under-a-mount-point.md) A restore pruned by an archive under a mount point.
+- [2341](2341-bug-a-restore-forgot-its-commit-point.md) A restore forgot its commit point, and signed rounds again.
+- [2342](2342-bug-a-missing-ethereum-node-was-called-a-false-proof.md) A missing Ethereum node was called a false proof.
+- [2350](2350-bug-a-kill-before-the-first-record-stopped-archiving.md) A follower that was killed before it had looked at its archive never archived.
+- [2351](2351-bug-two-tests-failed-by-chance.md) Two kinds of test failed by chance.
+- [2360](2360-bug-inclusion-denied-a-settled-transaction-that-was-also-forced.md) `inclusion` denied a settled transaction that was also forced.
+- [2361](2361-bug-typescript-did-not-wait-out-http-429.md) TypeScript did not wait out HTTP 429 with another JSON-RPC code.
+- [2362](2362-bug-a-gateways-refusal-of-a-wide-search-withheld-a-forced-proof.md) A gateway's refusal of a wide search withheld a forced proof.
+- [2363](2363-bug-each-attempt-began-its-search-of-events-anew.md) Each attempt began its search of events anew.
+- [2380](2380-bug-a-follower-pruned-on-old-looks.md) A follower pruned on old looks.
+- [2381](2381-bug-nodes-pruned-the-chunks-before-a-missing-one.md) Nodes pruned the chunks before a missing one on old looks.
 
 ## The old words
 
