@@ -6,7 +6,7 @@ use std::{
 
 use anyhow::anyhow;
 use futures::StreamExt;
-use larkspur_client::{Client, Fate, Inclusion, Key, Options};
+use larkspur_client::{Client, Code, Error, Fate, Inclusion, Key, Options};
 use larkspur_proof::{FinalRound, Preconfirmation, SettlementProof, Transaction, codec::Codec};
 use tokio::time::timeout;
 
@@ -104,7 +104,7 @@ impl Args {
         let key = Key::Id(*transaction.id());
         let inclusion = match &held {
             Some(held) => once_caught_up(async || client.check(held).await).await.map(Some),
-            None => once_caught_up(async || client.ledger_inclusion(key).await).await,
+            None => once_caught_up(async || self.look_up(client, transaction).await).await,
         };
         if let Some(Inclusion::Settled(proof)) = inclusion.map_err(user::explain)? {
             return Ok(proof);
@@ -123,6 +123,32 @@ impl Args {
             },
         };
         proof.map_err(user::explain)
+    }
+
+    /// The inclusion of a transaction whose position is not known.
+    async fn look_up(
+        &self,
+        client: &Client,
+        transaction: &Transaction,
+    ) -> std::result::Result<Option<Inclusion>, Error> {
+        let key = Key::Id(*transaction.id());
+        let found = match client.ledger_inclusion(key).await {
+            // On Ethereum, the contract may have answered for a follower that has failed.
+            Ok(Some(Inclusion::Accepted(_) | Inclusion::SettledAhead(_))) if !self.wait => {
+                client.settlement_proof(key).await.map(|it| it.map(Inclusion::Settled))
+            }
+            found => found,
+        };
+        match found {
+            // Ids are forgotten sooner than batches, which this searches.
+            Err(error) if error.code() == Some(Code::Pruned) => {
+                match client.fate(transaction).await? {
+                    Fate::Settled(it) if matches!(*it, Inclusion::Settled(_)) => Ok(Some(*it)),
+                    _ => Err(error),
+                }
+            }
+            found => found,
+        }
     }
 }
 

@@ -295,7 +295,25 @@ impl Client {
 
     /// Waits until the transaction is behind the settled head.
     pub async fn wait_settled(&self, key: Key) -> Result<SettlementProof, Error> {
-        poll(|| async { Ok(self.ledger_inclusion(key).await?.and_then(settled)) }).await
+        poll(|| self.settlement_proof(key)).await
+    }
+
+    /// The proof that [`Self::wait_settled`] waits for, if there is one yet. On Ethereum only a
+    /// follower has it, so the follower's failure is this call's, whatever the contract shows.
+    pub async fn settlement_proof(&self, key: Key) -> Result<Option<SettlementProof>, Error> {
+        let node = self.is_on_ethereum().then(|| self.node()).transpose()?;
+        let mut served = self.served_inclusion(key).await;
+        // Ids are forgotten sooner than positions.
+        if let (Key::Id(id), Some(node)) = (key, node)
+            && served.as_ref().is_err_and(|it| it.code() == Some(Code::Pruned))
+            && let Some(slot) = node.slot(id).await?.position
+        {
+            match self.served_inclusion(Key::Position(slot)).await {
+                Err(error) if error.code() == Some(Code::Void) => {}
+                in_slot => served = in_slot,
+            }
+        }
+        Ok(served?.and_then(settled))
     }
 
     /// Waits until the transaction is settled, behind the head or ahead of it. A forced

@@ -1,10 +1,13 @@
 use std::{path::PathBuf, sync::Arc};
 
 use anyhow::Context;
+use larkspur_ethereum::check_address;
 use larkspur_proof::{Committee, Committees};
 use larkspur_store::small_file;
 
-use super::{Advise, NodeArg, Result};
+use super::{Advise, Exit, Failure, NodeArg, Result};
+
+const GET_A_COPY: &str = "get a fresh copy of the committee file from the network's operators";
 
 /// Where a command finds the committee file.
 #[derive(clap::Args)]
@@ -18,14 +21,20 @@ pub struct CommitteeArg {
 impl CommitteeArg {
     /// Reads and checks the file.
     pub fn load(&self) -> Result<Arc<Committee>> {
+        self.load_with(Exit::Failed)
+    }
+
+    /// The same, with the exit code for a file that names another contract than its own (U1).
+    pub fn load_with(&self, wrong_contract: Exit) -> Result<Arc<Committee>> {
         let path = self.path.display();
         let json = small_file::read_text(&self.path)
             .with_context(|| format!("cannot read the committee file {path}"))
             .advise("pass --committee FILE, or start a local committee with `larkspur dev`")?;
-        let committee =
-            Committee::from_json(&json)
-                .with_context(|| format!("cannot use {path}"))
-                .advise("get a fresh copy of the committee file from the network's operators")?;
+        let committee = Committee::from_json(&json)
+            .with_context(|| format!("cannot use {path}"))
+            .advise(GET_A_COPY)?;
+        check_address(&committee)
+            .map_err(|it| Failure::new(wrong_contract, it).advise(GET_A_COPY))?;
         Ok(Arc::new(committee))
     }
 }

@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::{Context, anyhow};
 use larkspur_chain::rules::PROTOCOL_VERSION;
-use larkspur_ethereum::{check_address, contract_for};
+use larkspur_ethereum::contract_for;
 use larkspur_proof::{
     Address, Committee, CommitteeFile, Contract, LedgerEntry, LedgerId, NetworkId,
 };
@@ -115,9 +115,8 @@ pub fn check(args: &CheckArgs, output: Output) -> Result {
 }
 
 pub(super) fn load(path: &Path) -> Result<Arc<Committee>> {
-    let committee = CommitteeArg { path: path.into() }.load()?;
+    let committee = CommitteeArg { path: path.into() }.load_with(Exit::Invalid)?;
     require_legible(committee.file()).map_err(invalid)?;
-    check_address(&committee).map_err(invalid)?;
     Ok(committee)
 }
 

@@ -156,6 +156,12 @@ async fn assert_pruned_and_not_denied(stage: &Stage, old: &Preconfirmation) {
     let found = client.ledger_inclusion(Key::Position(old.position())).await;
     assert!(matches!(&found, Ok(Some(Inclusion::Settled(it))) if it.id == old.id), "{found:?}");
     assert_eq!(client.wait_honoured(old).await.unwrap().id, old.id);
+
+    let dir = stage.cluster.layout().dir();
+    fs::write(dir.join("old.lktx"), transaction.bytes()).unwrap();
+    let (exit, lines) = within("it ends", larkspur(dir, "receipt old.lktx --out old.json")).await;
+    assert_eq!(exit, 0, "{lines:?}");
+    fs::remove_file(dir.join("old.json")).unwrap();
 }
 
 #[tokio::test]

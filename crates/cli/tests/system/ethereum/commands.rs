@@ -2,6 +2,7 @@
 
 use std::{
     fs, future,
+    num::NonZero,
     os::unix::fs::MetadataExt,
     path::Path,
     process::Stdio,
@@ -12,10 +13,17 @@ use std::{
     time::Duration,
 };
 
-use larkspur_api::{Code, Refusal, v1::LedgerStatusRequest};
-use larkspur_ethereum::Account;
+use larkspur_api::{
+    Code, Refusal,
+    v1::{LedgerStatusRequest, LookupRequest, lookup_request::By, standing::Proof},
+};
+use larkspur_client::Key;
+use larkspur_ethereum::{Account, contract_for};
 use larkspur_harness::cluster::Anvil;
-use larkspur_proof::{ClosingProof, SettlementProof, codec::Codec};
+use larkspur_proof::{
+    ClosingProof, SettlementProof, TransactionDraft, Via, codec::Codec, fixtures::Fixture,
+};
+use prost::Message;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use tokio::{
@@ -24,8 +32,8 @@ use tokio::{
     process::Command,
 };
 
-use super::{ANVIL, bare::Bare};
-use crate::stage::{BINARY, larkspur, seats, until, within};
+use super::{ANVIL, bare::Bare, denials::answer_with, faults::chain, on_ethereum};
+use crate::stage::{BINARY, Stage, larkspur, seats, until, within};
 
 /// What a command printed last. It must exit with `code`.
 async fn run(dir: &Path, code: i32, arguments: &str) -> Value {
@@ -200,6 +208,73 @@ async fn the_committee_file_fixes_the_contract_before_anyone_deploys_it() {
         "has the address",
     );
     assert_says(&run(dir, 1, &deploy).await, "has the address");
+}
+
+#[tokio::test]
+async fn a_command_with_no_node_refuses_a_first_file_that_names_another_contract() {
+    let (scratch, first) = (tempfile::tempdir().unwrap(), Fixture::new(4).on_chain());
+    let dir = scratch.path();
+    fs::write(dir.join("committee.json"), first.json()).unwrap();
+    assert_says(&run(dir, 1, "verify --fingerprint").await, "has the address");
+
+    let contract = contract_for(&first.committee, Anvil::CHAIN_ID, NonZero::<u32>::MIN);
+    let first = first.with_contract(contract);
+    for file in [first.json(), first.successor(1..5, |_| ()).json()] {
+        fs::write(dir.join("committee.json"), file).unwrap();
+        run(dir, 0, "verify --fingerprint").await;
+    }
+}
+
+/// The URL of a follower that refuses every call with `code`, except a look-up by position.
+async fn follower_refusing(code: Code, by_position: Option<SettlementProof>) -> String {
+    let router = axum::Router::new().fallback(
+        async move |uri: axum::http::Uri, frame: axum::body::Bytes| {
+            let request =
+                uri.path().ends_with("/Lookup").then(|| LookupRequest::decode(&frame[5..]));
+            match (request.and_then(|it| it.unwrap().by), by_position) {
+                (Some(By::Position(_)), Some(proof)) => {
+                    answer_with(Proof::SettlementProof(proof.to_bytes().into()))
+                }
+                _ => tonic::Status::from(Refusal::from(code)).into_http(),
+            }
+        },
+    );
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(larkspur_api::server::serve(
+        listener,
+        router,
+        Default::default(),
+        future::pending(),
+    ));
+    url
+}
+
+#[tokio::test]
+async fn receipt_does_not_take_a_followers_refusal_for_an_unsettled_forced_transaction() {
+    let (stage, scratch) = (Stage::start(on_ethereum(1)).await, tempfile::tempdir().unwrap());
+    let (dir, draft) = (scratch.path(), stage.client.draft(b"exit", Duration::from_secs(280)));
+    let exit = TransactionDraft { via: Via::Ledger, ..draft }.sign(&stage.till.key);
+    within("it has a slot", stage.client.force(&exit)).await.unwrap();
+    let proof = within("it settles", stage.client.wait_settled(Key::Id(*exit.id()))).await.unwrap();
+    fs::write(dir.join("exit.lktx"), exit.bytes()).unwrap();
+
+    let receipt = async |follower: String, code, flags: &str| {
+        let mut file = stage.cluster.committee().file().clone();
+        file.ledger.url = follower;
+        file.members.iter_mut().for_each(|member| member.url = "http://127.0.0.1:0".into());
+        fs::write(dir.join("committee.json"), serde_json::to_vec(&file).unwrap()).unwrap();
+        let node = chain(&stage).url();
+        run(dir, code, &format!("receipt exit.lktx --ethereum-url {node} {flags}")).await
+    };
+    let down = follower_refusing(Code::Unreachable, None).await;
+    assert_says(&receipt(down, 1, "").await, "unreachable");
+    let without_archive = follower_refusing(Code::Pruned, None).await;
+    assert_says(&receipt(without_archive, 4, "--wait").await, "pruned");
+    let with_archive = follower_refusing(Code::Pruned, Some(proof)).await;
+    for flags in ["--out now.json", "--wait --out waited.json"] {
+        assert_eq!(receipt(with_archive.clone(), 0, flags).await["payload_text"], "exit");
+    }
 }
 
 #[tokio::test]

@@ -5,6 +5,7 @@ use std::{
     time::{Duration, UNIX_EPOCH},
 };
 
+use axum::response::{IntoResponse, Response};
 use http_body_util::{BodyExt, Full};
 use larkspur_api::v1::{Standing, standing::Proof};
 use larkspur_client::{Client, Code, EthereumNode, Fate, Forced, Key, Options, Outcome};
@@ -62,17 +63,20 @@ async fn a_void_slot_is_not_given_for_a_settled_payment_while_the_follower_is_do
     assert_eq!(found.map_err(|it| it.code()), Err(Some(Code::Unreachable)));
 }
 
-/// The URL of a server that answers every call with this proof.
-async fn always_answering(proof: Proof) -> String {
+/// The gRPC response to a look-up.
+pub fn answer_with(proof: Proof) -> Response {
     let message = Standing { proof: Some(proof) }.encode_to_vec();
     let frame = [&[0][..], &(message.len() as u32).to_be_bytes(), &message].concat();
-    let router = axum::Router::new().fallback(move || async move {
-        let mut trailers = axum::http::HeaderMap::new();
-        trailers.insert("grpc-status", 0.into());
-        let body = Full::<axum::body::Bytes>::from(frame);
-        let body = body.with_trailers(std::future::ready(Some(Ok(trailers))));
-        ([("content-type", "application/grpc")], axum::body::Body::new(body))
-    });
+    let mut trailers = axum::http::HeaderMap::new();
+    trailers.insert("grpc-status", 0.into());
+    let body = Full::<axum::body::Bytes>::from(frame);
+    let body = body.with_trailers(std::future::ready(Some(Ok(trailers))));
+    ([("content-type", "application/grpc")], axum::body::Body::new(body)).into_response()
+}
+
+/// The URL of a server that answers every call with this proof.
+async fn always_answering(proof: Proof) -> String {
+    let router = axum::Router::new().fallback(async move || answer_with(proof));
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
     let forever = std::future::pending();
