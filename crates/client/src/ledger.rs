@@ -9,8 +9,9 @@ use larkspur_api::{
 };
 use larkspur_proof::{
     Batch, CertifiedHeader, FinalRound, ForcedReceipt, Header, Height, Inbox, Position, Round,
-    RoundHeader, SettlementProof, Transaction, codec::Codec,
+    RoundHeader, SettlementProof, Transaction, TxId, codec::Codec,
 };
+use tokio::time::Instant;
 use tonic::Streaming;
 
 use crate::{
@@ -20,6 +21,8 @@ use crate::{
 
 /// A ledger that is catching up refuses after 20 s (G22f). One that starts with no quorum may take longer (G22b).
 pub(crate) const LEDGER_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long forcing waits for a follower that is catching up.
+const CATCH_UP_WAIT: Duration = Duration::from_secs(15);
 /// The interval between polls of the ledger.
 pub(crate) const POLL_EVERY: Duration = Duration::from_millis(250);
 
@@ -92,22 +95,43 @@ impl Client {
         let is_called_expired = forced.as_ref().is_err_and(|it| it.code == Code::Expired);
         // The contract sees only headers, so it cannot tell that a transaction is in the log.
         let inclusion = if is_called_expired || (forced.is_ok() && had_expired) {
-            self.ledger_inclusion(Key::Id(id)).await
+            self.inclusion_once_caught_up(id).await
         } else {
             Ok(None)
         };
         if let Ok(Some(Inclusion::Settled(proof))) = inclusion {
             return Ok(Forced::Settled(Box::new(proof)));
         }
-        if (is_called_expired || inclusion.is_err())
-            && let Ok(Some(confirmed)) = self.lookup(Key::Id(id)).await
-        {
-            let why = format!("it is confirmed at {}, and needs no forcing", confirmed.position());
-            return Err(Refusal::new(Code::AlreadySequenced, why).into());
+        if is_called_expired || inclusion.is_err() {
+            match (self.lookup(Key::Id(id)).await, &inclusion) {
+                (Ok(Some(confirmed)), _) => {
+                    let position = confirmed.position();
+                    let why = format!("it is confirmed at {position}, and needs no forcing");
+                    return Err(Refusal::new(Code::AlreadySequenced, why).into());
+                }
+                // Neither the follower nor the members can say whether it is in the log.
+                (Err(_), Err(error)) if !transaction.is_ledger_only() => return Err(error.clone()),
+                _ => {}
+            }
         }
         let slot = forced?;
         // A slot that the settled head has passed may be void.
         inclusion.map(|_| Forced::Accepted(unsigned_receipt(id, slot)))
+    }
+
+    /// A healthy follower says `catching_up` for a moment whenever a round closes.
+    async fn inclusion_once_caught_up(&self, id: TxId) -> Result<Option<Inclusion>, Error> {
+        let deadline = Instant::now() + CATCH_UP_WAIT;
+        loop {
+            match self.ledger_inclusion(Key::Id(id)).await {
+                Err(error)
+                    if error.code() == Some(Code::CatchingUp) && Instant::now() < deadline =>
+                {
+                    tokio::time::sleep(POLL_EVERY).await;
+                }
+                answer => return answer,
+            }
+        }
     }
 
     /// Calls the ledger. If it is not at its address, and the members know a newer one, calls it there.
