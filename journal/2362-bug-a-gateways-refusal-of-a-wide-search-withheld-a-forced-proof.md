@@ -8,4 +8,4 @@
 
 **Tests.** "A search that a gateway refuses is halved", in both SDKs.
 
-**Cost.** After a gateway's passing 502 or 503, TypeScript repeats the whole attempt, where it repeated the one call.
+**Cost.** After a gateway's passing 502 or 503, TypeScript repeats the whole attempt, where it repeated the one call. For 503 that was a bug: see [2364](2364-bug-a-gateways-503-was-not-waited-out.md).

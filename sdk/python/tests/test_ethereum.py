@@ -2,10 +2,14 @@
 
 import asyncio
 import json
+import os
 import socket
+import subprocess
+import threading
 import time
-from contextlib import aclosing
+from contextlib import aclosing, contextmanager
 from dataclasses import replace
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
 from conftest import ON_ETHEREUM, run_dev
@@ -173,6 +177,53 @@ async def test_the_halves_of_a_search_that_is_too_wide_are_not_repeated(chain, m
 async def test_a_search_that_meets_a_limit_on_the_rate_is_repeated_whole(chain, monkeypatch):
     searches = await wide_searches(chain, monkeypatch, 2)
     assert searches == searches[:1] * 3
+
+
+@contextmanager
+def gateway(node, status):
+    """Its URL. It refuses its first call with this HTTP status, and passes on all others."""
+    refusals = iter([(status, b"<html>Slow down</html>")])
+
+    class Handler(BaseHTTPRequestHandler):
+        def do_POST(self):
+            call = self.rfile.read(int(self.headers["content-length"])).decode()
+            code, answer = next(refusals, None) or (200, node._post(call))
+            self.send_response(code)
+            self.send_header("content-length", str(len(answer)))
+            self.send_header("connection", "close")
+            self.end_headers()
+            self.wfile.write(answer)
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever).start()
+        try:
+            yield f"http://127.0.0.1:{server.server_port}"
+        finally:
+            server.shutdown()
+
+
+async def verify_behind_a_gateway(chain, file, status):
+    """Runs `larkspur verify` on a settlement proof."""
+    options = Options(ethereum_url=chain.ethereum_url)
+    async with asyncio.timeout(TIMEOUT_S), Client(chain.committee, options) as client:
+        held = (await client.submit(KEY.sign(chain.committee, b"pay"))).preconfirmation
+        file.write_bytes((await client.wait_settled(held)).encoded)
+        with gateway(client._node, status) as url:
+            command = [os.environ["LARKSPUR_BIN"], "verify", file, f"--ethereum-url={url}"]
+            return await asyncio.to_thread(
+                subprocess.run, command, cwd=chain.dir, capture_output=True, text=True
+            )
+
+
+async def test_the_command_line_waits_out_a_gateways_429(chain, tmp_path):
+    ended = await verify_behind_a_gateway(chain, tmp_path / "proof", 429)
+    assert ended.returncode == 0, ended.stderr
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.RaisesExc(AssertionError, match="HTTP error 503"))
+async def test_known_issue_the_command_line_does_not_wait_out_a_gateways_503(chain, tmp_path):
+    ended = await verify_behind_a_gateway(chain, tmp_path / "proof", 503)
+    assert ended.returncode == 0, ended.stderr
 
 
 async def test_a_settlement_proof_that_comes_while_the_contract_is_read_is_preferred(

@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+from unittest.mock import Mock
 
 import pytest
 from conftest import ROOT
@@ -20,6 +21,8 @@ SETTLED = decode(bytes.fromhex(VECTORS["settlement_proofs"][0]["hex"]), Settleme
 NOBODY = "http://127.0.0.1:0"
 # Round 1 spans blocks 0 to 63, and these have its transactions.
 LAST_BLOCK, FORCED_IN = 63, (1, 9, 20)
+HALVED = [(0, 63), (0, 31), (0, 15), (0, 7), (8, 15), (16, 31), (16, 23)]
+UNAVAILABLE = b"<html>Service Temporarily Unavailable</html>"
 
 
 def script_node(monkeypatch, slot_round, refuse=lambda *_: None):
@@ -107,6 +110,51 @@ async def test_a_search_that_a_gateway_refuses_is_halved(monkeypatch, body):
     assert (await node.forced(FORCED[0].id)).proof.id == FORCED[0].id
 
 
+def behind_a_gateway(monkeypatch, refuse, first_answers=()):
+    """A scripted node, whose answer `UNAVAILABLE` has HTTP status 503."""
+    over_http, answers = EthereumNode._post, iter(first_answers)
+    node = script_node(monkeypatch, 1, refuse)
+    scripted = node._post
+
+    def connect(*_, **__):
+        def request(_method, _target, body, _headers):
+            answer = next(answers, None) or scripted(body)
+            status = 503 if answer == UNAVAILABLE else 200
+            connection.getresponse.return_value = Mock(status=status, read=lambda _: answer)
+
+        connection = Mock(request=request)
+        return connection
+
+    monkeypatch.setattr(EthereumNode, "_post", over_http)
+    monkeypatch.setattr("larkspur._ethereum.HTTPConnection", connect)
+    return node
+
+
+async def test_http_503_is_waited_out_in_a_call_and_in_a_whole_search(monkeypatch):
+    searches = []
+
+    def refuse(first, last):
+        searches.append((first, last))
+        return len(searches) == 1 and UNAVAILABLE
+
+    node = behind_a_gateway(monkeypatch, refuse, [UNAVAILABLE])
+    assert (await node.forced(FORCED[0].id)).proof.id == FORCED[0].id
+    assert searches == [(0, 63), (0, 63)]
+
+
+async def test_http_503_is_not_waited_out_in_a_half_of_a_search(monkeypatch):
+    searches = []
+
+    def refuse(first, last):
+        searches.append((first, last))
+        too_wide = b'{"error": {"code": -32602}}' if last == LAST_BLOCK else UNAVAILABLE
+        return last - first >= 8 and too_wide
+
+    node = behind_a_gateway(monkeypatch, refuse)
+    assert (await node.forced(FORCED[0].id)).proof.id == FORCED[0].id
+    assert searches == HALVED
+
+
 async def test_a_search_goes_on_where_it_failed_and_ends_at_the_last_transaction(monkeypatch):
     searches = []
 
@@ -121,7 +169,7 @@ async def test_a_search_goes_on_where_it_failed_and_ends_at_the_last_transaction
         with pytest.raises(Refusal, match="no answer"):
             await node.forced(FORCED[0].id)
     assert (await node.forced(FORCED[0].id)).proof.id == FORCED[0].id
-    assert searches == [(0, 63), (0, 31), (0, 15), (0, 7), (8, 15), (16, 31), (16, 23)]
+    assert searches == HALVED
 
 
 async def test_a_search_that_lacked_an_event_is_begun_again(monkeypatch):

@@ -38,6 +38,8 @@ from larkspur import (
 )
 from larkspur._directory import Directory
 from larkspur._identity import Identity
+from larkspur._rpc import Server
+from larkspur.v1.member_pb2 import MemberStatus
 
 KEY = SenderKey(bytes([7] * 32))
 
@@ -564,6 +566,32 @@ async def test_a_copy_takes_the_time_and_the_greatest_lifetime_from_the_network(
             await Wallet(Faulty(client, crash, 0.5), KEY, dir).cancel("k")
     until_ms = int(gaps[0].read_text().split()[1])
     assert until_ms >= sent.preconfirmation.certified.header.log_time_ms + limit_ms
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.RaisesExc(AssertionError, match="ends too early"))
+async def test_known_issue_a_copy_with_a_slow_clock_ends_its_search_too_early(it, monkeypatch):
+    limit_ms = (await it.client.refresh_committees()).newest.parameters.max_lifetime_ms
+    call, shown = Server.call, {}
+
+    async def lag(*arguments, **options):
+        """Every status shows the header that the first one did."""
+        answer = await call(*arguments, **options)
+        if isinstance(answer, MemberStatus) and answer.certified_header:
+            answer.certified_header = shown.setdefault("header", answer.certified_header)
+        return answer
+
+    monkeypatch.setattr(Server, "call", lag)
+    async with asyncio.timeout(120):
+        shown_ms = confirmed_ms = await it.client._present_ms()
+        while confirmed_ms <= shown_ms:
+            sent = await it.client.submit(KEY.sign(it.client.committee, b""))
+            confirmed_ms = sent.preconfirmation.certified.header.log_time_ms
+        monkeypatch.setattr("larkspur._wallet._now_ms", lambda: shown_ms - 600_000)
+        dir = Path(shutil.copytree(it.dir, f"{it.dir}-copy"))
+        while not (gaps := list(dir.glob("copy.*"))):
+            await Wallet(Faulty(it.client, crash, 0.5), KEY, dir).cancel("k")
+    until_ms = int(gaps[0].read_text().split()[1])
+    assert until_ms >= confirmed_ms + limit_ms, "the search ends too early"
 
 
 async def test_a_payment_before_the_tally_is_removed_does_not_shorten_the_search(it):

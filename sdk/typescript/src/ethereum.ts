@@ -33,8 +33,8 @@ const CLOSED_IN_BLOCK = "590d34b7";
 const CLOSED = "0x973518273bd54055e8cb28911d6081895c6662436e5d1b7672f85d700f26ed3b";
 /** The topic of `Forced(uint64,uint32,bytes)`. */
 const FORCED = "0x1317fe0dd8adc5ea463b279088e28c9bfb3d0a2f21d93afdd363d2dbf5e227e5";
-/** The errors with which providers limit the rate. The second is also for a search that is too wide. */
-const [TOO_MANY_REQUESTS, ANY_LIMIT] = [429, -32005];
+/** The errors with which providers limit the rate. All but the first may also mean a search that is too wide. */
+const [TOO_MANY_REQUESTS, UNAVAILABLE, ANY_LIMIT] = [429, 503, -32005];
 /** The pauses before a call is repeated grow by a step. */
 const [MAX_RETRIES, RETRY_STEP_MS] = [7, 250];
 /** Unfinished searches are kept for this many rounds. */
@@ -328,7 +328,7 @@ export class EthereumNode {
     method: string,
     params: unknown[],
     signal: AbortSignal,
-    waitedOut = [TOO_MANY_REQUESTS, ANY_LIMIT],
+    waitedOut = [TOO_MANY_REQUESTS, UNAVAILABLE, ANY_LIMIT],
   ): Promise<unknown> {
     const body = JSON.stringify({ jsonrpc: "2.0", id: 1, method, params });
     const headers = { "content-type": "application/json" };
@@ -340,7 +340,7 @@ export class EthereumNode {
       });
       if (result !== undefined && result !== null) return result;
       const { code, message = "it refuses the request" } = (error ?? {}) as Json;
-      const isLimited = response.status === TOO_MANY_REQUESTS || waitedOut.includes(Number(code));
+      const isLimited = waitedOut.includes(response.status) || waitedOut.includes(Number(code));
       if (!isLimited || retries === MAX_RETRIES)
         throw new NoResult("unreachable", `The Ethereum node says: ${message}`);
       await sleep((retries + 1) * RETRY_STEP_MS, signal);

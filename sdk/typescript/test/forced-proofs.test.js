@@ -104,6 +104,29 @@ test("HTTP 429 is waited out, whatever its JSON-RPC code", async (t) => {
   assert.deepEqual(searches, ["0-63", "0-63"]);
 });
 
+const UNAVAILABLE = says(503, "<html>Service Temporarily Unavailable</html>");
+
+test("HTTP 503 is waited out, in a call and in a whole search", async (t) => {
+  const [refusals, searches] = [[UNAVAILABLE], []];
+  const node = scriptedNode(
+    1,
+    (first, last) => searches.push(`${first}-${last}`) === 1 && UNAVAILABLE,
+  );
+  const { urls } = await serve(t, (response) => (refusals.pop() ?? node)(response));
+  const [reader, { id }] = [EthereumNode.of(Committees.from(committee), urls[0]), forced[0]];
+  assert.equal((await reader.forced(id, t.signal)).proof.id, id);
+  assert.deepEqual(searches, ["0-63", "0-63"]);
+});
+
+test("HTTP 503 is not waited out in a half of a search", async (t) => {
+  const tooWide = answers({ error: { code: -32602 } });
+  const refuse = (first, last) =>
+    last - first >= 8 && (last === LAST_BLOCK ? tooWide : UNAVAILABLE);
+  const { prove, searches } = await provider(t, refuse);
+  await prove();
+  assert.deepEqual(searches, HALVED);
+});
+
 for (const [status, body] of [
   [504, "<html>Gateway Time-out</html>"],
   [400, '{"error": "too wide"}'],

@@ -29,8 +29,8 @@ _NEWEST_ROUND_BYTES = 9 * _WORD_BYTES
 _MAX_ANSWER_BYTES = 32 << 20
 # Further calls wait for one of these, within their own time limit.
 _MAX_CALLS_AT_ONCE = 16
-# The errors with which providers limit the rate. The second is also for a search that is too wide.
-_RATE_LIMITS = (429, -32005)
+# The errors with which providers limit the rate. The last two may also mean too wide a search.
+_RATE_LIMITS = (429, 503, -32005)
 # The pauses before a call is repeated.
 _RETRY_PAUSES_S = (0.25, 0.5, 0.75, 1.0, 1.25, 1.5, 1.75)
 # Unfinished searches are kept for this many rounds.
@@ -307,6 +307,7 @@ class EthereumNode:
             target = urlunsplit(("", "", url.path or "/", url.query, ""))
             connection.request("POST", target, body, {"content-type": "application/json"})
             response = connection.getresponse()
-            if response.status == HTTPStatus.TOO_MANY_REQUESTS:
-                return b'{"error": {"code": 429, "message": "too many requests"}}'
+            if response.status in _RATE_LIMITS:
+                error = {"code": response.status, "message": HTTPStatus(response.status).phrase}
+                return json.dumps({"error": error}).encode()
             return response.read(_MAX_ANSWER_BYTES)
