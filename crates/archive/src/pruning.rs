@@ -196,11 +196,12 @@ impl PruningGate {
         }
     }
 
-    /// Passes over a chunk that an earlier run has confirmed and pruned in part. It may be that nobody
-    /// can write that chunk again, so to check it anew could only stop pruning for good.
-    async fn first_unconfirmed(&self, oldest: Height) -> Chunk {
+    /// The chunk of the log's `oldest` height, unless that has been confirmed and pruned in part. It may be
+    /// that nobody can write such a chunk again, so to check it anew could only stop pruning for good.
+    pub async fn first_unconfirmed(&self, oldest: Height) -> Chunk {
         let (chunk, noted) = (Chunk::of(oldest), self.note.read().await.unwrap_or_default());
-        let confirmed = Height(noted.try_into().map_or(0, u64::from_be_bytes));
+        let confirmed =
+            Height(noted.try_into().map_or(0, u64::from_be_bytes)).max(self.confirmed());
         if oldest > chunk.first() && confirmed >= chunk.last() { chunk.next() } else { chunk }
     }
 }

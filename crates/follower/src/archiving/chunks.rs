@@ -140,8 +140,9 @@ impl Archiver {
         loop {
             let mut confirmed = chunks_from(next).map(confirm).buffered(CHUNKS_AT_ONCE);
             while let Some(found) = confirmed.next().await {
-                let Some((last, was_missed)) = found else {
-                    next = Chunk::of(self.oldest_own());
+                let was_unmounted = self.was_unmounted.swap(false, Relaxed);
+                let Some((last, was_missed)) = found.filter(|_| !was_unmounted) else {
+                    next = self.shared.pruning.first_unconfirmed(self.oldest_own()).await;
                     break;
                 };
                 self.shared.pruning.confirm(&last);

@@ -15,7 +15,16 @@ mod scrub;
 pub mod supply;
 mod volume;
 
-use std::{collections::BTreeSet, convert::Infallible, ops::Range, path::PathBuf, sync::Arc};
+use std::{
+    collections::BTreeSet,
+    convert::Infallible,
+    ops::Range,
+    path::PathBuf,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+};
 
 use larkspur_api::{tasks::Tasks, uptime::Uptime};
 use larkspur_archive::{Archive, Chunk, Fault, Head, Object};
@@ -162,9 +171,10 @@ impl Archiving {
 /// Outlasts any failure of the archive. It is a task of its own, so that moving whole chunks does
 /// not delay the chain.
 pub async fn run(shared: Arc<Shared>, archiving: Arc<Archiving>) -> Result<Infallible, Error> {
-    let (mut task, (repairing, checking_volume)) = (Tasks::new(1), Default::default());
+    let (mut task, (repairing, checking_volume, was_unmounted)) =
+        (Tasks::new(1), Default::default());
     task.try_spawn(async move {
-        Archiver { shared, archiving, repairing, checking_volume }.run().await
+        Archiver { shared, archiving, repairing, checking_volume, was_unmounted }.run().await
     });
     Ok(task.join_next().await.expect("it has a task")?)
 }
@@ -175,6 +185,8 @@ struct Archiver {
     /// The scrub repairs alone, so that no two tasks repair and count one loss.
     repairing: RwLock<()>,
     checking_volume: tokio::sync::Mutex<()>,
+    /// Whether the volume has been away since the reading back last began at the start of the log.
+    was_unmounted: AtomicBool,
 }
 
 impl Archiver {
@@ -238,7 +250,9 @@ impl Archiver {
             self.shared.alarms.until_decided().await;
             self.archive().adopt(&self.shared.known());
             let guarded = async {
-                self.check_volume().await?;
+                self.check_volume()
+                    .await
+                    .inspect_err(|_| self.was_unmounted.store(true, Relaxed))?;
                 attempt().await
             };
             let failure = match guarded.await {

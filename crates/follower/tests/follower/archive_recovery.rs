@@ -257,3 +257,54 @@ async fn what_was_read_back_behind_a_missing_chunk_is_read_back_again() {
 async fn what_is_kept_before_a_chunk_that_was_long_missed_is_read_back_again() {
     assert_read_back_again(Chunk(1), PruningGate::LONG_MISS, Chunk(0)).await;
 }
+
+/// Unmounts the volume until the follower has noticed. From then on, the archive withholds `lost`.
+/// Then one more chunk falls due, and its last height is returned.
+async fn unmount_and_lose(
+    stage: &Stage,
+    chain: &mut Chain,
+    store: &FaultyStore,
+    lost: Chunk,
+) -> u64 {
+    let marker = stage.config.archive_directory.as_ref().unwrap().join(Archive::MARKER);
+    let contents = fs::read(&marker).unwrap();
+    fs::remove_file(&marker).unwrap();
+    let whole = add_chunk(chain);
+    stage.serve(0..4, chain);
+    until_more_failures(stage).await;
+    store.withhold(Object::Batches(lost));
+    fs::write(marker, contents).unwrap();
+    settle_and_absorb(stage, chain).await;
+    let written = add_chunk(chain);
+    stage.serve(0..4, chain);
+    until_metric(stage, "archive_height", written).await;
+    whole
+}
+
+#[tokio::test]
+async fn what_is_kept_is_read_back_again_after_an_unmount() {
+    let ((mut stage, mut chain, store), volume) = (archiving().await, tempfile::tempdir().unwrap());
+    stage.config.archive_directory = Some(volume.path().into());
+    stage.start();
+    settle_and_absorb(&stage, grow(&mut chain, 40)).await;
+    until_metric(&stage, "archive_confirmed_height", 32).await;
+    let whole = unmount_and_lose(&stage, &mut chain, &store, Chunk(0)).await;
+    until_more_failures(&stage).await;
+    assert!(stage.metric("archive_confirmed_height").await < whole);
+}
+
+#[tokio::test]
+async fn a_chunk_that_is_pruned_in_part_is_not_read_back_again() {
+    let ((mut stage, mut chain, store), volume) = (archiving().await, tempfile::tempdir().unwrap());
+    stage.config.archive_directory = Some(volume.path().into());
+    stage.start();
+    // So the first file ends amid the second chunk, however the writes are grouped.
+    let chain = (0..5).fold(&mut chain, |chain, _| chain.add(0..0));
+    grow_large(chain, crate::archive::TWO_FILES + 5);
+    settle_and_absorb(&stage, chain).await;
+    let oldest = async || stage.status().await["oldest_height"].as_u64().filter(|&it| it > 1);
+    let oldest = Height(eventually("it prunes", oldest).await);
+    assert!(oldest > Chunk::of(oldest).first());
+    let whole = unmount_and_lose(&stage, chain, &store, Chunk::of(oldest)).await;
+    until_metric(&stage, "archive_confirmed_height", whole).await;
+}
