@@ -891,6 +891,11 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [2363](2363-bug-each-attempt-began-its-search-of-events-anew.md) Each attempt began its search of events anew.
 - [2380](2380-bug-a-follower-pruned-on-old-looks.md) A follower pruned on old looks.
 - [2381](2381-bug-nodes-pruned-the-chunks-before-a-missing-one.md) Nodes pruned the chunks before a missing one on old looks.
+- [2364](2364-bug-a-gateways-503-was-not-waited-out.md) A gateway's 503 was not waited out.
+- [2370](2370-bug-receipt-called-a-settled-forced-transaction-not-settled.md) `receipt` called a settled forced transaction "not settled".
+- [2371](2371-bug-forcing-said-expired-when-nobody-could-be-asked.md) Forcing said `expired` when nobody could be asked.
+- [2372](2372-bug-verify-took-a-file-that-names-another-contract.md) `verify` took a committee file that names another contract.
+- [2390](2390-a-wider-check-of-a-record.md) A wider check of a record, and leads.
 
 ## The old words
 
