@@ -15,3 +15,6 @@ With only `forced` copied early, it gave slot 2:0 twice.
 
 **Cost.** If nobody has those rounds or slots, the ledger now waits for `--disown-once`. It does so even if the last of them never left, as a commit point cannot tell.
 `unplaced` has a new field, and no release has written that file. What was signed after the whole backup was taken, and no member saw, still cannot be known.
+
+**Follow-up.** An independent tester found that the logged round was one too low: a commit point of round 4 also covered slot 5:0, and the ledger logged 4. With 4 disowned it served, and went back to catching up when that receipt was shown.
+It now logs, and requires, the round after the commit point's. The second test failed once it required that number. The cost is that the operator must disown that round even if it had no slot.

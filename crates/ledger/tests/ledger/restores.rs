@@ -374,7 +374,7 @@ async fn a_torn_backup_goes_on_without_what_its_commit_point_names_only_once_tha
         assert_eq!(ledger.force(&ledger.transactions::<1>()[0]).await, Ok(Receipt(at(2, 0))));
     };
     tokio::join!(
-        goes_on(&["forced", "rounds"], 2, "round 2", 3),
+        goes_on(&["forced", "rounds"], 2, "round 2", 4),
         goes_on(&["forced"], 0, "the forced transaction of slot 2:0", 2),
     );
 }

@@ -110,7 +110,8 @@ impl Writer {
             return self.disk.remove_target().map(|()| None);
         }
         let unplaced = self.disk.keep_unplaced()?;
-        let last = |it: &Committed| it.round.max(self.state.open_round());
+        // A commit point also covers the slots of the round that was open then.
+        let last = |it: &Committed| it.round.next();
         let committed = unplaced.as_ref().map(|it| it.committed);
         let committed =
             committed.filter(|it| self.disk.is_short_of(*it) && last(it) > disowned_through);
@@ -120,7 +121,7 @@ impl Writer {
         }
         tracing::error!("the directories are an old copy, and have not caught up yet");
         if let Some(round) = committed.as_ref().map(last) {
-            tracing::warn!(%round, "by the backup's commit point, the ledger has signed in this round");
+            tracing::warn!(%round, "by the backup's commit point, the ledger may have signed in this round");
         }
         self.unplaced = unplaced;
         self.raise_target(target.clone())?;
