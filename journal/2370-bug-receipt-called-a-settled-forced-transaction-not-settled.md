@@ -11,3 +11,7 @@
 **Tests.** `receipt_does_not_take_a_followers_refusal_for_an_unsettled_forced_transaction`, and the end of `assert_pruned_and_not_denied` for the stand-in.
 
 **Cost.** While the follower is down, `receipt` says `unreachable` also of a forced transaction that truly is not settled.
+
+**Follow-up.** An independent tester found that `receipt` still said `pruned` of a plainly forced transaction whose slot the follower served. The contract does not answer for one that the head has passed, so `receipt` went straight to `fate`. After `pruned` it now asks `settlement_proof` first, which costs up to two more look-ups and a call to the contract.
+The tester also saw, by reading, that `settlement_proof` did not compare the id in the slot with the one asked for. Another id there is now a false proof.
+The tests are `receipt_asks_by_slot_for_a_plainly_forced_transaction_whose_id_is_pruned` and `a_settlement_proof_found_by_slot_must_be_of_the_id_that_was_asked_for`.

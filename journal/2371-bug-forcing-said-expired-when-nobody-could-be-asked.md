@@ -10,4 +10,4 @@
 
 **Test.** `forcing_says_expired_only_of_what_is_known_not_to_have_settled`.
 
-**Cost.** Without a follower, forcing a transaction that has truly expired says `unreachable` unless the members can deny it. Once the follower has pruned that far it says `pruned`, as the stand-in does.
+**Cost.** Without a follower, forcing a transaction that has truly expired says `unreachable`, even with all members up: an independent tester saw healthy members answer `pruned`, not `not_found`, 16 s after the expiry of an id that was never sent. Once the follower has pruned that far it says `pruned`, as the stand-in does.

@@ -140,8 +140,13 @@ impl Args {
             found => found,
         };
         match found {
-            // Ids are forgotten sooner than batches, which this searches.
+            // Ids are forgotten sooner than forced slots and batches, so those are tried in turn.
             Err(error) if error.code() == Some(Code::Pruned) => {
+                match client.settlement_proof(key).await {
+                    Ok(Some(proof)) => return Ok(Some(Inclusion::Settled(proof))),
+                    Err(other) if other.code() != Some(Code::Pruned) => return Err(other),
+                    Ok(None) | Err(_) => {}
+                }
                 match client.fate(transaction).await? {
                     Fate::Settled(it) if matches!(*it, Inclusion::Settled(_)) => Ok(Some(*it)),
                     _ => Err(error),

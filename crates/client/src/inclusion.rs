@@ -310,6 +310,7 @@ impl Client {
         {
             match self.served_inclusion(Key::Position(slot)).await {
                 Err(error) if error.code() == Some(Code::Void) => {}
+                Ok(Some(found)) if *found.id() != id => return Err(Error::UNRELATED_PROOF),
                 in_slot => served = in_slot,
             }
         }

@@ -13,15 +13,17 @@ use std::{
     time::Duration,
 };
 
+use futures::future::BoxFuture;
 use larkspur_api::{
     Code, Refusal,
     v1::{LedgerStatusRequest, LookupRequest, lookup_request::By, standing::Proof},
 };
-use larkspur_client::Key;
-use larkspur_ethereum::{Account, contract_for};
+use larkspur_client::{Client, Error, EthereumNode, Key, Options, Slot};
+use larkspur_ethereum::{Account, Ethereum, contract_for};
 use larkspur_harness::cluster::Anvil;
 use larkspur_proof::{
-    ClosingProof, SettlementProof, TransactionDraft, Via, codec::Codec, fixtures::Fixture,
+    ClosingProof, Digest, Inbox, Position, Round, RoundHeader, SettlementProof, Transaction,
+    TransactionDraft, TxId, Via, codec::Codec, fixtures::Fixture,
 };
 use prost::Message;
 use rustix::process::{Pid, Signal, kill_process};
@@ -252,9 +254,18 @@ async fn follower_refusing(code: Code, by_position: Option<SettlementProof>) -> 
 
 #[tokio::test]
 async fn receipt_does_not_take_a_followers_refusal_for_an_unsettled_forced_transaction() {
+    assert_receipt_after_refusals(Via::Ledger).await;
+}
+
+#[tokio::test]
+async fn receipt_asks_by_slot_for_a_plainly_forced_transaction_whose_id_is_pruned() {
+    assert_receipt_after_refusals(Via::Either).await;
+}
+
+async fn assert_receipt_after_refusals(via: Via) {
     let (stage, scratch) = (Stage::start(on_ethereum(1)).await, tempfile::tempdir().unwrap());
     let (dir, draft) = (scratch.path(), stage.client.draft(b"exit", Duration::from_secs(280)));
-    let exit = TransactionDraft { via: Via::Ledger, ..draft }.sign(&stage.till.key);
+    let exit = TransactionDraft { via, ..draft }.sign(&stage.till.key);
     within("it has a slot", stage.client.force(&exit)).await.unwrap();
     let proof = within("it settles", stage.client.wait_settled(Key::Id(*exit.id()))).await.unwrap();
     fs::write(dir.join("exit.lktx"), exit.bytes()).unwrap();
@@ -275,6 +286,58 @@ async fn receipt_does_not_take_a_followers_refusal_for_an_unsettled_forced_trans
     for flags in ["--out now.json", "--wait --out waited.json"] {
         assert_eq!(receipt(with_archive.clone(), 0, flags).await["payload_text"], "exit");
     }
+}
+
+/// A node that gives the slot `of` one transaction, whichever it is asked for.
+#[derive(Debug)]
+struct OneSlot {
+    node: Ethereum,
+    of: TxId,
+}
+
+impl EthereumNode for OneSlot {
+    fn newest(&self) -> BoxFuture<'_, Result<Option<RoundHeader>, Refusal>> {
+        EthereumNode::newest(&self.node)
+    }
+
+    fn digest(&self, round: Round) -> BoxFuture<'_, Result<Option<Digest>, Refusal>> {
+        EthereumNode::digest(&self.node, round)
+    }
+
+    fn inbox(&self, round: Round) -> BoxFuture<'_, Result<Option<Inbox>, Refusal>> {
+        EthereumNode::inbox(&self.node, round)
+    }
+
+    fn slot(&self, _: TxId) -> BoxFuture<'_, Result<Slot, Refusal>> {
+        EthereumNode::slot(&self.node, self.of)
+    }
+
+    fn force(&self, transaction: Transaction) -> BoxFuture<'_, Result<Position, Refusal>> {
+        EthereumNode::force(&self.node, transaction)
+    }
+}
+
+#[tokio::test]
+async fn a_settlement_proof_found_by_slot_must_be_of_the_id_that_was_asked_for() {
+    let stage = Stage::start(on_ethereum(1)).await;
+    let sign =
+        |payload| stage.client.draft(payload, Duration::from_secs(280)).sign(&stage.till.key);
+    let (forced, other) = (sign(b"forced".as_slice()), sign(b"other".as_slice()));
+    within("it has a slot", stage.client.force(&forced)).await.unwrap();
+    let key = Key::Id(*forced.id());
+    let proof = within("it settles", stage.client.wait_settled(key)).await.unwrap();
+
+    let committee = stage.cluster.committee();
+    let node = Ethereum::new(&chain(&stage).url(), committee.clone()).unwrap();
+    let options = Options {
+        ledger_url: Some(follower_refusing(Code::Pruned, Some(proof.clone())).await),
+        ethereum: Some(Arc::new(OneSlot { node, of: *forced.id() })),
+        ..Options::default()
+    };
+    let client = Client::new(committee.clone(), options).unwrap();
+    assert_eq!(client.settlement_proof(key).await.unwrap(), Some(proof));
+    let found = client.settlement_proof(Key::Id(*other.id())).await;
+    assert!(matches!(found, Err(Error::FalseProof(_))), "{found:?}");
 }
 
 #[tokio::test]
