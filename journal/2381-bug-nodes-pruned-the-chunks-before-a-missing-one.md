@@ -20,4 +20,7 @@ It now begins where members do, and also after any unmount.
 
 **The limit.** With no miss, a chunk is still looked at when it is due, and goes with its file (X4). Under little load that can be hours later. A loss in between is like one after pruning, against which `archive_copies` helps.
 To look only when the file is due, the gate would have to know the stores' files. That was not tried.
-By reading, a follower does not count the time in which it could not write a chunk as a miss, and one that restarts still begins at the chunk that it has pruned in part.
+By reading, a follower does not count the time in which it could not write a chunk as a miss.
+
+**Still open.** A follower that restarts begins at the chunk that it has pruned in part, as it did before, and a third tester saw that stop its pruning. The thing to try is the members' note of the last confirmed height
+(`known_issue_a_restarted_follower_waits_for_a_chunk_that_it_has_pruned_in_part`).

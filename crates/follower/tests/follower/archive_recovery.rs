@@ -293,18 +293,23 @@ async fn what_is_kept_is_read_back_again_after_an_unmount() {
     assert!(stage.metric("archive_confirmed_height").await < whole);
 }
 
+/// Starts the follower, and returns the chunk that it has pruned in part.
+pub async fn prune_amid_a_chunk(stage: &mut Stage, chain: &mut Chain) -> Chunk {
+    stage.start();
+    // So the first file ends amid the second chunk, however the writes are grouped.
+    let chain = (0..5).fold(chain, |chain, _| chain.add(0..0));
+    settle_and_absorb(stage, grow_large(chain, crate::archive::TWO_FILES + 5)).await;
+    let oldest = async || stage.status().await["oldest_height"].as_u64().filter(|&it| it > 1);
+    let oldest = Height(eventually("it prunes", oldest).await);
+    assert!(oldest > Chunk::of(oldest).first());
+    Chunk::of(oldest)
+}
+
 #[tokio::test]
 async fn a_chunk_that_is_pruned_in_part_is_not_read_back_again() {
     let ((mut stage, mut chain, store), volume) = (archiving().await, tempfile::tempdir().unwrap());
     stage.config.archive_directory = Some(volume.path().into());
-    stage.start();
-    // So the first file ends amid the second chunk, however the writes are grouped.
-    let chain = (0..5).fold(&mut chain, |chain, _| chain.add(0..0));
-    grow_large(chain, crate::archive::TWO_FILES + 5);
-    settle_and_absorb(&stage, chain).await;
-    let oldest = async || stage.status().await["oldest_height"].as_u64().filter(|&it| it > 1);
-    let oldest = Height(eventually("it prunes", oldest).await);
-    assert!(oldest > Chunk::of(oldest).first());
-    let whole = unmount_and_lose(&stage, chain, &store, Chunk::of(oldest)).await;
+    let first = prune_amid_a_chunk(&mut stage, &mut chain).await;
+    let whole = unmount_and_lose(&stage, &mut chain, &store, first).await;
     until_metric(&stage, "archive_confirmed_height", whole).await;
 }

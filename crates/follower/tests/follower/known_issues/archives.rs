@@ -5,8 +5,8 @@ use std::fs;
 use larkspur_archive::{Access, Archive, Chunk, Location, Object};
 
 use crate::{
-    archive::{archiving, grow, until_more_failures, until_whole},
-    archive_recovery::wipe,
+    archive::{archiving, grow, settle_and_absorb, until_metric, until_more_failures, until_whole},
+    archive_recovery::{add_chunk, prune_amid_a_chunk, wipe},
     archive_start::with_a_lost_closing_batch,
     stage::eventually,
 };
@@ -69,4 +69,24 @@ async fn an_archive_without_its_first_chunk_starts_a_follower_by_itself() {
     stage.start();
     let begun = stage.until_height(chain.log.last.height);
     tokio::time::timeout(super::PATIENCE, begun).await.expect("it waits for the ledger");
+}
+
+#[tokio::test]
+#[should_panic(expected = "it waits for the chunk that it has pruned in part")]
+async fn known_issue_a_restarted_follower_waits_for_a_chunk_that_it_has_pruned_in_part() {
+    let (mut stage, mut chain, store) = archiving().await;
+    let first = prune_amid_a_chunk(&mut stage, &mut chain).await;
+    let whole = add_chunk(&mut chain);
+    settle_and_absorb(&stage, &mut chain).await;
+    let written = add_chunk(&mut chain);
+    stage.serve(0..4, &chain);
+    until_whole(&stage, written).await;
+    until_metric(&stage, "archive_confirmed_height", whole).await;
+    stage.stop();
+    store.withhold(Object::Batches(first));
+    stage.start();
+    let goes_on = async || stage.metric("archive_confirmed_height").await >= whole;
+    let has_tried = async || goes_on().await || stage.metric("archive_failures_total").await > 8;
+    eventually("it reads back", async || has_tried().await.then_some(())).await;
+    assert!(goes_on().await, "it waits for the chunk that it has pruned in part");
 }
