@@ -896,6 +896,7 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [2371](2371-bug-forcing-said-expired-when-nobody-could-be-asked.md) Forcing said `expired` when nobody could be asked.
 - [2372](2372-bug-verify-took-a-file-that-names-another-contract.md) `verify` took a committee file that names another contract.
 - [2390](2390-a-wider-check-of-a-record.md) A wider check of a record, and leads.
+- [2391](2391-bug-a-test-depended-on-where-a-deadline-fell.md) A test depended on where a deadline fell.
 
 ## The old words
 
