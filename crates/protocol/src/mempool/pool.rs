@@ -1,8 +1,8 @@
-//! Every lane's unsequenced bundles: which to acknowledge (L4), and which to propose (L3, L8).
+//! Every lane's unsequenced bundles, and which of them to acknowledge (L4).
 
-use std::{iter, sync::Arc};
+use std::sync::Arc;
 
-use larkspur_chain::{Bundle, BundleRef, Cursor, Load, rules::BLOCK_BUNDLES};
+use larkspur_chain::{Bundle, BundleRef, Cursor, Load};
 use larkspur_proof::{Committee, MemberId};
 
 use super::{
@@ -13,11 +13,6 @@ use crate::admission::cost;
 
 /// How long a lane that forged a signature is not acknowledged.
 const BARRED_MS: u64 = 60_000;
-/// A lane's turn has at most this many bundles, so that tiny ones cannot fill a block either.
-const TURN_BUNDLES: usize = BLOCK_BUNDLES / 8;
-/// Optimistic proposals (L8) only save the time that acknowledgements take. A bundle that has no quorum
-/// after this long has been kept from some members, and they would have to fetch it.
-const OPTIMISTIC_MS: u64 = 500;
 
 /// One lane, as this member sees it.
 pub struct PooledLane {
@@ -25,9 +20,9 @@ pub struct PooledLane {
     /// oldest, which only a Byzantine member, or one far behind, can notice.
     waiting: Queue,
     /// What this member has promised to keep. At the bound it acknowledges no more.
-    acknowledged: Queue,
+    pub acknowledged: Queue,
     pub availability: Availability,
-    barred_until_ms: u64,
+    pub barred_until_ms: u64,
     /// Whether its member may have failed while it was sending its last bundle to everyone (L8).
     pub is_quiet: bool,
 }
@@ -82,47 +77,12 @@ impl PooledLane {
     pub fn bar(&mut self, now_ms: u64) {
         self.barred_until_ms = now_ms + BARRED_MS;
     }
-
-    /// The bundles with which a leader may continue the lane from `from`.
-    fn run(&self, from: Cursor, now_ms: u64) -> impl Iterator<Item = &BundleRef> {
-        let next = move |cursor: Cursor| {
-            let optimistic = || {
-                let held = self.acknowledged.names(cursor..).next().filter(|_| !self.is_quiet);
-                let is_new =
-                    |name: &&_| self.arrived_ms(name) >= Some(now_ms.saturating_sub(OPTIMISTIC_MS));
-                held.filter(|name| cursor.admits(name.cursor) && self.barred_until_ms <= now_ms)
-                    .filter(is_new)
-            };
-            self.availability.next(cursor).or_else(optimistic)
-        };
-        iter::successors(next(from), move |name| {
-            next(name.cursor.next()).filter(|_| name.cursor.next() > name.cursor)
-        })
-    }
-
-    /// How much of the bundles from `from` to `to` a leader may have to serve.
-    fn optimistic_bytes(&self, from: Cursor, to: Cursor) -> usize {
-        let names = self.acknowledged.names(from..to.max(from));
-        names.map(|name| self.availability.at_risk_bytes(name)).sum()
-    }
 }
 
 pub struct Pool {
     pub lanes: Vec<PooledLane>,
     /// For each of a lane's two queues.
     limit: Load,
-    /// For what it selects (E7).
-    pub block_limit: Load,
-    /// The lane whose turn it was when a block last became full.
-    cut_off: usize,
-}
-
-/// The bundles for one block.
-#[derive(Default)]
-pub struct Selection {
-    pub bundles: Vec<BundleRef>,
-    /// Whether more were ready than a block can name.
-    pub is_full: bool,
 }
 
 impl Pool {
@@ -135,12 +95,7 @@ impl Pool {
             is_quiet: false,
         };
         let most = Load::lane_limit(committee);
-        Self {
-            lanes: committee.ids().map(lane).collect(),
-            limit: most + most,
-            block_limit: Load::BASE_BLOCK,
-            cut_off: 0,
-        }
+        Self { lanes: committee.ids().map(lane).collect(), limit: most + most }
     }
 
     /// Adds an unsequenced bundle that came from its own member.
@@ -196,53 +151,6 @@ impl Pool {
             lane.acknowledged.drop_while(|at| at < cursor);
             lane.availability.advance(cursor);
         }
-    }
-
-    /// How much of the chain between two states is optimistic.
-    pub fn optimistic_bytes(&self, committed: &[Cursor], proposed: &[Cursor]) -> usize {
-        let lanes = self.lanes.iter().zip(committed.iter().zip(proposed));
-        lanes.map(|(lane, (&from, &to))| lane.optimistic_bytes(from, to)).sum()
-    }
-
-    /// Selection (L3): every lane first gets an equal share of the block, so a light lane never
-    /// waits behind heavy ones. What is left goes round in turns of one full bundle's load,
-    /// starting where the last full block stopped. At most `optimistic_bytes` are at risk (L8).
-    pub fn select(
-        &mut self,
-        cursors: &[Cursor],
-        mut optimistic_bytes: usize,
-        now_ms: u64,
-    ) -> Selection {
-        let (size, most) = (cursors.len(), self.block_limit);
-        let share = Load { transactions: most.transactions / size, bytes: most.bytes / size };
-        let (mut turn_limit, mut turn_bundles) = (share, (BLOCK_BUNDLES / size).min(TURN_BUNDLES));
-        let (mut cursors, mut bundles, mut load) = (cursors.to_vec(), Vec::new(), Load::default());
-        for pass in 0.. {
-            let before = bundles.len();
-            for index in (0..size).map(|step| (self.cut_off + step) % size) {
-                let mut turn = Load::default();
-                for name in self.lanes[index].run(cursors[index], now_ms).take(turn_bundles) {
-                    let at_risk_bytes = self.lanes[index].availability.at_risk_bytes(name);
-                    turn += name.load;
-                    if !turn.fits(turn_limit) || at_risk_bytes > optimistic_bytes {
-                        break;
-                    }
-                    load += name.load;
-                    if !load.fits(most) || bundles.len() == BLOCK_BUNDLES {
-                        self.cut_off = index;
-                        return Selection { bundles, is_full: true };
-                    }
-                    optimistic_bytes -= at_risk_bytes;
-                    cursors[index] = name.cursor.next();
-                    bundles.push(*name);
-                }
-            }
-            if pass > 0 && bundles.len() == before {
-                break;
-            }
-            (turn_limit, turn_bundles) = (Load::BUNDLE_LIMIT, TURN_BUNDLES);
-        }
-        Selection { bundles, is_full: false }
     }
 }
 

@@ -1,9 +1,13 @@
-use larkspur_chain::{Checkpoint, Cursor};
-use larkspur_proof::{Digest, Entries, codec::Codec, fixtures::Fixture, merkle::History};
+use std::collections::BTreeSet;
+
+use larkspur_chain::{ChainState, Checkpoint, Cursor};
+use larkspur_proof::{
+    Digest, Entries, Transaction, codec::Codec, fixtures::Fixture, merkle::History,
+};
 
 use super::*;
 use crate::{
-    Action,
+    Action, Reason, Status,
     fixtures::{Member, SIZE},
 };
 

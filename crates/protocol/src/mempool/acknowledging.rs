@@ -1,0 +1,153 @@
+//! What members tell each other about bundles: acknowledgements (L4) and reports (L5).
+
+use larkspur_chain::{BundleRef, Cursor};
+use larkspur_proof::MemberId;
+use larkspur_safety::Safety;
+
+use super::{Mempool, availability::Word, is_unsequenced, pool::PooledLane};
+use crate::{
+    Acknowledgements, Recipient, context::Context, lag::is_far_behind, message::NonVoting,
+};
+
+/// Acknowledgements are repeated no more often than with the default timing. One repeat can be 100 KiB
+/// for each peer, and a shorter `timeout_ms` makes no link faster.
+pub const LEAST_REPEAT_MS: u64 = 250;
+/// Nor more often than in this many round trips, which is half of a deadline (T6). Repeats that queue
+/// lengthen the round trip, and so make room for what would free the lanes.
+pub const REPEAT_ROUND_TRIPS: u64 = 3;
+
+impl Mempool {
+    pub fn on_acknowledgements(
+        &mut self,
+        cx: &Context,
+        safety: &Safety,
+        from: MemberId,
+        Acknowledgements { held, overdue, queue_ms }: Acknowledgements,
+    ) {
+        let now_ms = cx.clock.now_ms;
+        self.queueing.on_reported(from, queue_ms, now_ms);
+        for name in held.into_iter().filter(|name| is_unsequenced(safety, name)) {
+            let lane = &mut self.pool.lanes[name.lane.index()];
+            if lane.availability.add(from, Word::Acknowledgement, name, now_ms)
+                && name.lane == cx.me
+                && let Some(sent_ms) = lane.arrived_ms(&name)
+            {
+                self.queueing.on_acknowledged(from, now_ms - sent_ms, now_ms);
+            }
+        }
+        for name in overdue.into_iter().filter(|name| is_unsequenced(safety, name)) {
+            self.pool.lanes[name.lane.index()].availability.add(from, Word::Report, name, now_ms);
+        }
+    }
+
+    /// Acknowledges all that it may (L4), and reports what has waited `report_after_ms` (L5).
+    pub fn acknowledge(&mut self, cx: &Context, safety: &Safety, report_after_ms: u64) {
+        for (id, &committed) in cx.committee.ids().zip(&safety.committed_state().cursors) {
+            self.acknowledge_lane(cx, safety, id);
+            let availability = &mut self.pool.lanes[id.index()].availability;
+            for name in availability.take_reports(&cx.clock, committed, report_after_ms) {
+                self.say(cx, Word::Report, name);
+            }
+        }
+    }
+
+    pub(super) fn acknowledge_lane(&mut self, cx: &Context, safety: &Safety, id: MemberId) {
+        let sequenced = safety.tree().root().cursors[id.index()];
+        let allowance = if id == cx.me { u64::MAX } else { self.window.allowance(id) };
+        while let Some(name) = self.pool.acknowledge(id, (sequenced, allowance), cx.clock.now_ms) {
+            self.say(cx, Word::Acknowledgement, name);
+        }
+    }
+
+    fn say(&mut self, cx: &Context, word: Word, name: BundleRef) {
+        let now_ms = cx.clock.now_ms;
+        if self.pool.lanes[name.lane.index()].availability.add(cx.me, word, name, now_ms) {
+            let (unsent, _) = self.unsent.get_or_insert((Acknowledgements::default(), now_ms));
+            match word {
+                Word::Acknowledgement => unsent.held.push(name),
+                Word::Report => unsent.overdue.push(name),
+            }
+        }
+    }
+
+    /// Sends that with the next broadcast, or alone after a tick. It goes
+    /// at once if the leader may be running out of optimism (L8).
+    pub fn announce(&mut self, cx: &mut Context, queue_ms: u64) {
+        let optimistic_bytes = cx.optimistic_bytes();
+        let is_due = |(unsent, since_ms): &mut (Acknowledgements, u64)| {
+            cx.should_broadcast(*since_ms, cx.tick_ms())
+                || 2 * unsent.held.iter().map(|it| it.load.bytes).sum::<usize>() > optimistic_bytes
+        };
+        if let Some((unsent, _)) = self.unsent.take_if(is_due) {
+            cx.relief.on_reported(cx.me, queue_ms, cx.clock.now_ms);
+            send(cx, Recipient::All, Acknowledgements { queue_ms, ..unsent });
+        }
+    }
+
+    /// Says again what it has said of the lanes that are stuck, and asks after its own bundles
+    /// where they have not been acknowledged. A member that was behind may have let them go.
+    pub fn repeat(&mut self, cx: &mut Context, queue_ms: u64) {
+        let timeout_ms = cx.tuning.timeout_ms;
+        let Some(then_ms) = cx.clock.now_ms.checked_sub(timeout_ms) else { return };
+        let every_ms =
+            (timeout_ms / 2).max(LEAST_REPEAT_MS).max(REPEAT_ROUND_TRIPS * cx.round_trip_ms);
+        if !self.repeats.due(&cx.clock, every_ms) {
+            return;
+        }
+        let stuck = self.pool.lanes.iter().filter(|lane| lane.is_stuck_since(then_ms));
+        let names = Acknowledgements::MAX_NAMES / cx.committee.size();
+        send(cx, Recipient::All, Acknowledgements { queue_ms, ..said(cx.me, stuck, names) });
+        let own = &self.pool.lanes[cx.me.index()];
+        for peer in cx.peers.heard().iter().filter(|&peer| !self.withholding.applies_to(peer)) {
+            self.retransmission.ask(cx, (&self.lane, own), peer, then_ms);
+        }
+    }
+
+    /// Says again all that it has said, to a peer whose link is new.
+    pub(super) fn repeat_all(&self, cx: &mut Context, peer: MemberId) {
+        send(cx, Recipient::One(peer), said(cx.me, self.pool.lanes.iter(), usize::MAX));
+    }
+
+    /// A lane's own member asks whether these bundles have come. One that is behind has no use for them.
+    pub fn on_unacknowledged(
+        &self,
+        cx: &mut Context,
+        safety: &Safety,
+        from: MemberId,
+        (attempt, mut cursors): (u64, Vec<Cursor>),
+    ) {
+        let (lane, sequenced) = (&self.pool.lanes[from.index()], &safety.tree().root().cursors);
+        cursors.retain(|&cursor| cursor >= sequenced[from.index()] && !lane.has_received(cursor));
+        if !cursors.is_empty() && !is_far_behind(safety) {
+            cx.outbox.send(Recipient::One(from), NonVoting::Lost(attempt, cursors));
+        }
+    }
+
+    /// A peer answers that these of this member's bundles have not come.
+    pub fn on_lost(&mut self, cx: &mut Context, from: MemberId, answer: (u64, &[Cursor])) {
+        self.retransmission.on_lost(cx, &self.lane, from, answer);
+    }
+}
+
+/// What this member has said of the oldest bundles of some lanes, `most` from each.
+fn said<'a>(
+    me: MemberId,
+    lanes: impl Iterator<Item = &'a PooledLane> + Clone,
+    most: usize,
+) -> Acknowledgements {
+    let names =
+        |word| lanes.clone().flat_map(move |it| it.availability.said_by(me, word).take(most));
+    let (held, overdue) = (names(Word::Acknowledgement).collect(), names(Word::Report).collect());
+    Acknowledgements { held, overdue, queue_ms: 0 }
+}
+
+/// Sends as many messages as the names need.
+fn send(cx: &mut Context, to: Recipient, mut rest: Acknowledgements) {
+    let first =
+        |names: &mut Vec<_>| names.drain(..names.len().min(Acknowledgements::MAX_NAMES)).collect();
+    while !rest.held.is_empty() || !rest.overdue.is_empty() {
+        let (held, overdue) = (first(&mut rest.held), first(&mut rest.overdue));
+        let part = Acknowledgements { held, overdue, queue_ms: rest.queue_ms };
+        cx.outbox.send(to, NonVoting::Acknowledgements(part));
+    }
+}
