@@ -10,7 +10,7 @@ use larkspur_proof::Committee;
 use crate::Load;
 
 /// Covers these constants, the rules of validity, and the messages between members.
-pub const PROTOCOL_VERSION: u8 = 10;
+pub const PROTOCOL_VERSION: u8 = 11;
 
 /// The most bundles that one block names.
 pub const BLOCK_BUNDLES: usize = 1024;
@@ -51,7 +51,7 @@ mod tests {
     fn the_constants_are_those_of_this_version() {
         let loads = [Load::BUNDLE_LIMIT, Load::BASE_BLOCK, Load::BLOCK_LIMIT]
             .map(|it| (it.transactions, it.bytes));
-        assert_eq!(PROTOCOL_VERSION, 10);
+        assert_eq!(PROTOCOL_VERSION, 11);
         assert_eq!((BLOCK_BUNDLES, BLOCK_RECOVERY_NONCES, VIEW_BLOCKS), (1024, 128, 4096));
         assert_eq!((LOG_TIME_AHEAD_MS, LOG_TIME_BEHIND_MS), (2_000, 5_000));
         assert_eq!(LONGEST_SKIP, 6);
