@@ -13,8 +13,10 @@ mod clients;
 mod coverage;
 mod disk;
 mod draw;
+mod experiment;
 mod keys;
 mod ledger;
+mod machines;
 mod network;
 mod oracle;
 mod rng;
@@ -28,12 +30,14 @@ pub use campaign::{Campaign, Summary};
 pub use change::{Change, ClosingAttack, Step};
 pub use clients::Answer;
 pub use coverage::{Coverage, Path};
+pub use experiment::{Experiment, Figures, Latency};
+pub use machines::Machines;
 pub use network::Kind;
 pub use oracle::{Circumstances, Duty, LivenessBound, Promise, Stall, Violation};
 pub use scenario::{Damage, Fault, Flood, LastWrite, Planned, Scenario, Target, Traffic};
 pub use search::{Candidate, Search, Trial};
 pub use work::Work;
-pub use world::{EpochCounts, Options, Outcome, run};
+pub use world::{EpochCounts, Options, Outcome, ViewStart, run};
 
 /// The name that a value has on a command line.
 fn name_of(value: &impl clap::ValueEnum) -> String {

@@ -5,7 +5,7 @@ mod latency;
 use std::{num::NonZero, process::ExitCode, thread};
 
 use clap::Parser;
-use larkspur_sim::{Campaign, Candidate, Options, Promise, Scenario, Search, run};
+use larkspur_sim::{Campaign, Candidate, Experiment, Options, Promise, Scenario, Search, run};
 
 use crate::latency::{Mix, Table};
 
@@ -70,6 +70,14 @@ enum Command {
         /// Print all that happens too.
         // Off because it prints a great deal. Use it to debug one seed. There is no gain to measure
         // (journal 030).
+        #[arg(long)]
+        trace: bool,
+    },
+    /// Measures one load under one mix of faults, on machines that stall. Prints p50/p99.
+    Measure {
+        #[command(flatten)]
+        experiment: Experiment,
+        /// Print all that happens too.
         #[arg(long)]
         trace: bool,
     },
@@ -154,6 +162,14 @@ fn main() -> ExitCode {
         Command::Attack { candidate, mbit, trace } => {
             let scenario = Scenario { bandwidth_mbit: mbit, ..candidate.scenario() };
             run_one(&scenario, Options { only: Vec::new(), trace })
+        }
+        Command::Measure { experiment, trace } => {
+            let outcome = run(&experiment.scenario(), Options { only: Vec::new(), trace });
+            println!("{}", experiment.figures(&outcome));
+            outcome
+                .violation
+                .inspect(|it| println!("FAILED at {} ms: {it}", outcome.ended_ms))
+                .is_none()
         }
         Command::Attacks { table, mixes, threads } => {
             table.of_attacks(&mixes, or_one_for_each_core(threads))

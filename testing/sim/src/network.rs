@@ -107,6 +107,7 @@ pub struct Network {
     rng: Rng,
     seed: u64,
     timeout_ms: u64,
+    jitter_ms: u64,
     delays_ms: Vec<Vec<u64>>,
     links: Vec<Vec<Link>>,
 }
@@ -117,6 +118,7 @@ impl Network {
             rng,
             seed: scenario.seed,
             timeout_ms: scenario.tuning.timeout_ms,
+            jitter_ms: scenario.machines.jitter_ms,
             delays_ms: scenario.delays_ms.clone(),
             links: vec![vec![Link::default(); hosts]; hosts],
         }
@@ -183,6 +185,9 @@ impl Network {
         }
         if is_lost {
             return [None, None];
+        }
+        if self.jitter_ms > 0 {
+            leaves_ms += self.rng.within(0..=self.jitter_ms);
         }
         let at_ms = self.in_order(from, to, message.is_bulk(), leaves_ms) + detour_ms;
         [Some(at_ms), again_ms.map(|later_ms| at_ms + later_ms)]

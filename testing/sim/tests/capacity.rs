@@ -48,10 +48,12 @@ fn a_sudden_high_load_keeps_the_latency_promise_while_the_leader_is_frozen() {
     let scenario = loaded(&all_but(leader), 3_000);
     let outcome = play(&scenario.with(START_MS + 1_500, 1_500, &[leader], Fault::Pause));
     assert!(outcome.published.values().any(|it| it.header.view.0 > view && it.header.count > 100));
-    let mut waits_ms =
-        Vec::from_iter(outcome.flood_answers.iter().map(|it| {
-            it.confirmed_early_ms.or(it.confirmed_ms).expect("it was refused") - it.sent_ms
-        }));
+    let mut waits_ms = Vec::from_iter(
+        outcome
+            .flood_answers
+            .iter()
+            .map(|it| it.confirmed_ms.expect("it was refused") - it.sent_ms),
+    );
     waits_ms.sort_unstable();
     let (p50, longest) = (waits_ms[waits_ms.len() / 2], waits_ms[waits_ms.len() - 1]);
     println!("{p50}/{longest} ms");

@@ -83,6 +83,8 @@ pub struct Process {
     pub entry: Entry,
     /// When its one core will have finished the checks that it has been given.
     pub checked_ms: u64,
+    /// When its replica's thread will have finished with the messages of its last step.
+    pub busy_until_us: u64,
     pub status: Status,
     /// What has come since the last step.
     pub mailbox: Vec<Event>,
@@ -265,6 +267,7 @@ impl Host {
             holds_until_ms: if entry.is_some() { now_ms + HOLD_MS } else { 0 },
             entry: entry.unwrap_or_else(|| Entry::new(&keyring.fixture.committee)),
             checked_ms: 0,
+            busy_until_us: 0,
             mailbox: Vec::new(),
             next_step_ms: u64::MAX,
             steady_offset_ms: steady_ms as i64 - now_ms as i64,

@@ -71,6 +71,8 @@ pub struct Outcome {
     pub stalls: BTreeMap<Duty, Stall>,
     /// The views that ended in a TC in a timely network, although their leaders were healthy.
     pub deposed: BTreeSet<View>,
+    /// How each view began that an honest member entered.
+    pub views: BTreeMap<View, ViewStart>,
     /// When an honest member last voted to skip each member's view (T7).
     pub skipped_ms: BTreeMap<MemberId, u64>,
     /// When each host that stopped serving because it saw no progress first did so.
@@ -100,6 +102,15 @@ pub struct Outcome {
     pub epochs: EpochCounts,
     /// Depends on every step of every member.
     pub fingerprint: u64,
+}
+
+/// How the first honest member entered a view.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ViewStart {
+    /// When.
+    pub at_ms: u64,
+    /// Whether the view before failed, and was not handed over.
+    pub is_after_tc: bool,
 }
 
 /// Plays a scenario until a promise is broken, or the committee has recovered from its faults.

@@ -10,6 +10,7 @@ use crate::{
     Fault, Path, Promise,
     bandwidth::{Connection, wire_bytes},
     keys,
+    machines::starved_ms,
 };
 
 /// The share of messages that go through their encoding. The rest are passed as they are.
@@ -35,6 +36,7 @@ impl World<'_> {
     pub(super) fn step(&mut self, host: usize) {
         let (now_ms, unix_ms) = (self.now_ms, self.wall_clock_ms(host));
         let is_paused = self.faults_of(host).any(|fault| fault == Fault::Pause);
+        let (machines, stalled_ms) = (self.scenario.machines, self.stalled_ms(host));
         let target = &mut self.hosts[host];
         let Some(process) = target.process.as_mut().filter(|p| p.next_step_ms == now_ms) else {
             return;
@@ -43,6 +45,11 @@ impl World<'_> {
         if is_paused {
             return;
         }
+        if stalled_ms > 0 {
+            return self.wake(host, stalled_ms);
+        }
+        process.busy_until_us = process.busy_until_us.max(now_ms * 1_000)
+            + process.mailbox.iter().map(|it| machines.receiving_us(it)).sum::<u64>();
         let now = process.now(now_ms, unix_ms);
         if (process.status.voting || now_ms >= process.holds_until_ms)
             && let Some(submitted) = process.entry.hand_over(now_ms)
@@ -67,6 +74,9 @@ impl World<'_> {
             target.signing_history.follows_survivors = true;
         }
         let before = std::mem::replace(&mut process.status, process.replica.status());
+        let peers = before.connected.len();
+        process.busy_until_us +=
+            actions.iter().map(|it| machines.sending_us(it, peers)).sum::<u64>();
         if before.lane.transactions > 0 {
             process.lane_height = process.status.derived;
         }
@@ -86,6 +96,17 @@ impl World<'_> {
         if signs_early {
             self.crash_if_planned_after_early_share(host);
         }
+    }
+
+    /// For how much longer the host's replica is busy, or is given no CPU.
+    fn stalled_ms(&self, host: usize) -> u64 {
+        let (seed, now_ms) = (self.scenario.seed, self.now_ms);
+        let busy_until_us = self.hosts[host].process.as_ref().map_or(0, |it| it.busy_until_us);
+        let stolen_ms = match self.faults_of(host).any(|fault| fault == Fault::HalfCpu) {
+            true => starved_ms(seed, host, now_ms),
+            false => self.scenario.machines.stall_ms(seed, host, now_ms),
+        };
+        stolen_ms.max((busy_until_us / 1_000).saturating_sub(now_ms))
     }
 
     pub(super) fn on_halt(&mut self, host: usize, halt: &Halt) {
@@ -162,7 +183,10 @@ impl World<'_> {
     }
 
     fn check_signatures(&mut self, host: usize, check: Check) {
-        let verify_ms = check.transactions() as u64 * self.scenario.signature_us / 1_000;
+        let weakness = |fault| if let Fault::WeakCpu(times) = fault { Some(times) } else { None };
+        let signature_us = self.scenario.signature_us
+            * self.faults_of(host).filter_map(weakness).max().unwrap_or(1);
+        let verify_ms = check.transactions() as u64 * signature_us / 1_000;
         let mut is_forged = false;
         let checked = check.run(|transactions| {
             let is_good = transactions.into_iter().all(keys::is_well_signed);

@@ -1,0 +1,66 @@
+//! What makes real machines slower than ideal ones: stalls, jitter, and the CPU time that messages take.
+
+use larkspur_protocol::{Action, Event, Message, Recipient};
+
+use crate::rng::mix;
+
+/// How every member's machine falls short of an ideal one. The default is ideal.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Machines {
+    /// Each message takes up to this much longer. Connections still keep their order.
+    pub jitter_ms: u64,
+    /// The chance that a replica stands still in each 100 ms, for 1 to 96 ms and mostly briefly.
+    pub stall_percent: u64,
+    /// The time that a replica's thread spends on each message that it receives or sends.
+    pub message_us: u64,
+    /// The time that it spends on each KiB of transactions that it receives.
+    pub kib_us: u64,
+}
+
+impl Machines {
+    /// Virtual machines on shared hosts. With these, 31 members on one continent have about the
+    /// latency that was measured on such machines (journal 2420).
+    pub const SHARED: Self = Self { jitter_ms: 6, stall_percent: 80, message_us: 5, kib_us: 2 };
+
+    /// For how much longer a host stands still. It draws from no generator, so that it can be asked at any time.
+    pub(crate) fn stall_ms(self, seed: u64, host: usize, now_ms: u64) -> u64 {
+        const PERIOD_MS: u64 = 100;
+        if self.stall_percent == 0 {
+            return 0;
+        }
+        // Hosts do not stall at the same moment.
+        let own_ms = now_ms + 37 * host as u64;
+        let draw = mix(&[seed, host as u64, own_ms / PERIOD_MS]);
+        if draw % 100 >= self.stall_percent {
+            return 0;
+        }
+        let doublings = ((draw >> 20).trailing_zeros() * 2 / 3).min(5);
+        let for_ms = (3u64 << doublings) * (64 + (draw >> 8) % 64) / 128;
+        for_ms.saturating_sub(own_ms % PERIOD_MS)
+    }
+
+    pub(crate) fn receiving_us(self, event: &Event) -> u64 {
+        let Event::Message(_, message) = event else { return 0 };
+        let bytes = match message {
+            Message::Bundle(bundle) | Message::FetchedBundle(_, bundle) => bundle.load().bytes,
+            Message::Batch(batch) => batch.entries.bytes(),
+            _ => 0,
+        };
+        self.message_us + bytes as u64 * self.kib_us / 1_024
+    }
+
+    pub(crate) fn sending_us(self, action: &Action, peers: usize) -> u64 {
+        match action {
+            Action::Send(Recipient::One(_), _) => self.message_us,
+            Action::Send(..) => self.message_us * peers as u64,
+            _ => 0,
+        }
+    }
+}
+
+/// For how much longer a host under [`crate::Fault::HalfCpu`] stands still: 20 to 60 ms of each 80.
+pub fn starved_ms(seed: u64, host: usize, now_ms: u64) -> u64 {
+    const PERIOD_MS: u64 = 80;
+    let for_ms = 20 + mix(&[seed, host as u64, now_ms / PERIOD_MS]) % 41;
+    for_ms.saturating_sub(now_ms % PERIOD_MS)
+}
