@@ -1,9 +1,11 @@
 //! Whether a transaction may be replaced by a newly signed one.
 
 use larkspur_api::{Code, Refusal, v1};
-use larkspur_proof::{AbsenceProof, Transaction, TxId, codec::Codec};
+use larkspur_proof::{
+    AbsenceProof, SecretKey, Transaction, TransactionDraft, TxId, Via, codec::Codec,
+};
 
-use crate::{Client, Error, Inclusion, Key, ledger::poll};
+use crate::{Client, Error, Inclusion, Key, ledger::poll, network::now_ms};
 
 /// The answer to "may I sign a replacement?". It rests on the stand-in's signature, or on
 /// the caller's own Ethereum node and [follower](crate::Options::is_own_follower).
@@ -21,7 +23,8 @@ pub enum Fate {
 impl Client {
     /// Says whether a replacement may be signed: only after [`Fate::Dead`]. It needs no member.
     ///
-    /// It takes the whole transaction, because a mistyped id would be dead too.
+    /// It takes the whole transaction, because a mistyped id would be dead too. Its bytes leave the
+    /// process only once they can no longer get a position, so asking never makes a payment (O4).
     pub async fn fate(&self, transaction: &Transaction) -> Result<Fate, Error> {
         // This ledger knows nothing of one that is damaged or is another network's.
         transaction.verify_signed(self.committee()).map_err(Refusal::from)?;
@@ -49,10 +52,12 @@ impl Client {
             let is_final = inclusion.is_final();
             return Ok(if is_final { Fate::Settled(inclusion.into()) } else { Fate::Unknown });
         }
-        let request = v1::AbsenceRequest { transaction: transaction.bytes().clone() };
-        let response = self
-            .call_ledger(request, |mut it, request| async move { it.prove_absence(request).await });
-        let proof = match response.await {
+        let round = self.ledger_status().await?.final_round;
+        if !round.is_some_and(|round| round.header.decides(transaction)) {
+            self.ask_for_a_later_round(transaction).await;
+            return Ok(Fate::Unknown);
+        }
+        let proof = match self.prove_absence(transaction).await {
             Err(error) if matches!(error.code(), Some(Code::NotFound | Code::AlreadySequenced)) => {
                 return Ok(Fate::Unknown);
             }
@@ -65,6 +70,23 @@ impl Client {
             Ok(()) => Ok(Fate::Dead(proof.into())),
             Err(larkspur_proof::Error::Premature) => Ok(Fate::Unknown),
             Err(error) => Err(error.into()),
+        }
+    }
+
+    async fn prove_absence(&self, shown: &Transaction) -> Result<v1::AbsenceResponse, Error> {
+        let request = v1::AbsenceRequest { transaction: shown.bytes().clone() };
+        self.call_ledger(request, |mut it, request| async move { it.prove_absence(request).await })
+            .await
+    }
+
+    /// After an outage, with no committee to tell the time, the ledger's rounds pass an expiry only if
+    /// somebody asks about it (G25). So this asks about an empty transaction by a throwaway key.
+    async fn ask_for_a_later_round(&self, transaction: &Transaction) {
+        let (network, expiry_ms) = (transaction.network(), transaction.id().expiry_ms());
+        if transaction.is_ledger_only() && expiry_ms <= now_ms() {
+            let (via, key) = (Via::Ledger, SecretKey::from_seed(&rand::random()));
+            let empty = TransactionDraft { network, via, expiry_ms, salt: 0, payload: &[] };
+            _ = self.prove_absence(&empty.sign(&key)).await;
         }
     }
 

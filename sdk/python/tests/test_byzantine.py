@@ -891,7 +891,9 @@ async def test_a_feed_does_not_leave_its_only_source_for_being_ahead_of_itself(
 async def test_a_transaction_is_dead_only_by_a_proof_that_verifies_and_is_about_it(connect):
     async def fate(name, transaction):
         absence = ledger_pb2.AbsenceResponse(proof=vector("absence_proofs", name))
+        late = VERIFIER.absence_proof(vector("absence_proofs", dead)).round.encoded
         ledger = looks_up("not_found") | answers("ProveAbsence", absence)
+        ledger |= answers("Status", ledger_pb2.LedgerStatus(final_round=late))
         return await (await connect(*[refuses("expired")] * 4, ledger=ledger)).fate(transaction)
 
     dead, silent = "the round and log time at the expiry", "ledger-only, with the committee silent"

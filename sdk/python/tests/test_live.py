@@ -132,6 +132,19 @@ async def test_an_expired_transaction_is_proved_dead_and_a_confirmed_one_settled
         assert await client.fate(unsent) == NotYetKnown()
 
 
+async def test_a_ledger_that_submits_whatever_it_is_shown_cannot_make_a_payment(dev):
+    class Overheard(Client):
+        async def _call_ledger(self, method, request, *rest):
+            if shown := getattr(request, "transaction", None):
+                await self.submit(Transaction.decode(shown))
+            return await super()._call_ledger(method, request, *rest)
+
+    async with asyncio.timeout(TIMEOUT_S), Overheard(dev.committee) as client:
+        expiry_ms = int(time.time() * 1000) + 3_000
+        unsent = KEY.sign(dev.committee, b"only asked about", expiry_ms=expiry_ms)
+        assert isinstance(await client.wait_fate(unsent), Dead)
+
+
 async def test_one_stream_keeps_its_order_across_requests(dev):
     async with Client(dev.committee, Options(hedge_after_s=30, prefer=[1])) as client:
         transactions = [KEY.sign(dev.committee, bytes(10_000)) for _ in range(300)]

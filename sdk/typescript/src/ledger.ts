@@ -40,6 +40,7 @@ import { checkSigned, type Transaction } from "./proof/transaction.js";
 import { type Code, isFinal, Refusal } from "./refusal.js";
 import type { Salts } from "./salts.js";
 import { Searches, type Source } from "./search.js";
+import { Sender } from "./sender.js";
 import { MAX_TIMER_MS, Scope, sleep, within } from "./time.js";
 import { abortable } from "./transport.js";
 import { Verifier } from "./verifier.js";
@@ -392,7 +393,8 @@ export class Ledger {
 
   /**
    * Says whether a replacement may be signed: only after `dead`. It needs no member. It takes the
-   * whole transaction, because a mistyped id would be dead too.
+   * whole transaction, because a mistyped id would be dead too. Its bytes leave the process only
+   * once they can no longer get a position, so asking never makes a payment (O4).
    */
   async fate(transaction: Transaction, options: CallOptions = {}): Promise<Fate> {
     if (typeof transaction === "string") {
@@ -500,11 +502,26 @@ export class Ledger {
       const isDead = round && decides(round, transaction) && (await isUnforced(node, round));
       return isDead ? deadBy(round, transaction) : { status: "unknown" };
     }
+    const newest = await this.finalRound(options);
+    if (newest && decides(newest, transaction)) return this.#proveAbsence(transaction, options);
+    const { ledgerOnly, expiryMs } = transaction;
+    if (ledgerOnly && expiryMs <= Date.now()) {
+      // After an outage, with no committee to tell the time, the ledger's rounds pass an expiry only if
+      // somebody asks about it (G25). So this asks about an empty transaction by a throwaway key.
+      const empty = new Sender().sign(this.committee, "", { ledgerOnly, expiryMs });
+      await this.#proveAbsence(empty, options).catch((error: unknown) => {
+        if (!(error instanceof Refusal)) throw error;
+      });
+    }
+    return { status: "unknown" };
+  }
+
+  async #proveAbsence(transaction: Transaction, options: CallOptions): Promise<Fate> {
     const answer = await this.#call("not_found", options, async (url, signal): Promise<Fate> => {
       const body = await readJson(await open(url, "/v1/absences", signal, transaction));
       try {
         const proof = verifyAbsenceProof(this.committee, binary(body, "proof"));
-        ensure(proof.id === id, "mismatch", "the proof is of another transaction");
+        ensure(proof.id === transaction.id, "mismatch", "the proof is of another transaction");
         return { status: "dead", proof };
       } catch (error) {
         if (error instanceof ProofError && error.code === "premature") return { status: "unknown" };

@@ -15,6 +15,8 @@ import {
   verifyPreconfirmation,
 } from "@larkspur/sdk";
 
+import { Reader } from "../dist/proof/codec.js";
+import { readFinalRound } from "../dist/proof/settlement.js";
 import { answers, base64, inTurn, refuses, serve } from "./fakes.js";
 import { committees, vector } from "./vectors.js";
 
@@ -143,7 +145,11 @@ test("a false early certificate names those who denied it in a TC", async (t) =>
 test("a transaction is dead only by a proof that verifies, and is about it", async (t) => {
   const file = (name) => vector("absence_proofs", name);
   const fate = async (name, transaction) => {
-    const ledger = await ledgerOf(t, name ? { absences: { proof: base64(file(name)) } } : {});
+    const reader = new Reader(file(DEAD).subarray(5));
+    readFinalRound(reader);
+    const status = { settled: { final_round: base64(reader.since(0)) } };
+    const absences = name && { proof: base64(file(name)) };
+    const ledger = await ledgerOf(t, { status, absences });
     const asked = ledger.fate(transaction, { timeoutMs: 1_000 });
     return asked.then(
       ({ status }) => status,

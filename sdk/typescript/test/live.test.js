@@ -1,7 +1,11 @@
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
+import { once } from "node:events";
 import { writeFileSync } from "node:fs";
+import { createServer } from "node:http";
 import { join } from "node:path";
+import { pipeline } from "node:stream";
+import { text } from "node:stream/consumers";
 import { after, test } from "node:test";
 import { promisify } from "node:util";
 
@@ -161,6 +165,21 @@ test("an expired transaction is proved dead, and a confirmed one settled", async
   assert.equal((await ledger.waitFate(live)).status, "settled");
   assert.equal((await ledger.fate(unsent)).status, "unknown");
   assert.equal((await ledger.waitHonoured(preconfirmation)).id, live.id);
+});
+
+test("a ledger that submits whatever it is shown cannot make a payment", async (t) => {
+  const proxy = createServer(async (request, response) => {
+    const body = request.method === "POST" ? await text(request) : undefined;
+    const init = { method: request.method, body, headers: { "content-type": "application/json" } };
+    if (body) await (await fetch(`${network.members[0]}/v1/transactions`, init)).text();
+    const answer = await fetch(committee.ledger.url + request.url, init);
+    pipeline(answer.body, response.writeHead(answer.status), () => {});
+  });
+  t.after(() => proxy.close().closeAllConnections());
+  await once(proxy.listen(0, "127.0.0.1"), "listening");
+  const overheard = new Ledger(committee, `http://127.0.0.1:${proxy.address().port}`);
+  const unsent = sender.sign(committee, "asked about", { expiryMs: BigInt(Date.now() + 3_000) });
+  assert.equal((await overheard.waitFate(unsent)).status, "dead");
 });
 
 test("pre-confirmations of several batches are joined to their settlement", async () => {

@@ -27,6 +27,8 @@ pub struct Ledger {
     pub misleads: Arc<Mutex<bool>>,
     /// A feed cannot begin below this height.
     pub oldest: Arc<OnceLock<u64>>,
+    /// What it was asked to prove absent.
+    pub shown: Arc<Mutex<Vec<Transaction>>>,
     fixture: Arc<Fixture>,
 }
 
@@ -37,7 +39,7 @@ impl Ledger {
     pub const SWAPS_AT_EXPIRY: u64 = 667;
 
     pub fn new(fixture: &Fixture) -> Self {
-        let (rival, batches_per_round, batch_feeds, has_pruned_ids, misleads, oldest) =
+        let (rival, batches_per_round, batch_feeds, has_pruned_ids, misleads, oldest, shown) =
             Default::default();
         let (chain, fixture) = (Chain::new(fixture), Arc::new(fixture.clone()));
         Self {
@@ -48,6 +50,7 @@ impl Ledger {
             has_pruned_ids,
             misleads,
             oldest,
+            shown,
             fixture,
         }
     }
@@ -188,6 +191,7 @@ impl v1::ledger_server::Ledger for Ledger {
         request: Request<v1::AbsenceRequest>,
     ) -> Result<Response<v1::AbsenceResponse>> {
         let asked = Transaction::from_bytes(request.into_inner().transaction).unwrap();
+        self.shown.lock().unwrap().push(asked.clone());
         let (ledger, other) = (&self.fixture.ledger, self.fixture.transaction(0, 1));
         let proof = match asked.id().expiry_ms() {
             Self::FORGES_AT_EXPIRY => AbsenceProof::sign(self.round(), asked, &self.fixture.sender),

@@ -143,6 +143,25 @@ async fn a_transaction_is_dead_only_by_the_ledgers_signature_and_never_by_the_me
 }
 
 #[tokio::test]
+async fn a_ledger_that_submits_whatever_it_is_shown_cannot_make_what_was_only_asked_about() {
+    let stage = Stage::new(&[Honest; 4]).await;
+    let (client, ledger) = (stage.client().await, &stage.ledger);
+    ledger.chain.certify(&[]);
+    let expiry_ms = ledger.round().header.closed_ms + 1;
+    let (via, draft) = (larkspur_proof::Via::Ledger, client.draft(b"exit", Default::default()));
+    let exit = larkspur_proof::TransactionDraft { via, expiry_ms, ..draft };
+    for live in [stage.transaction(0), exit.sign(&stage.fixture.sender)] {
+        assert_eq!(client.fate(&live).await, Ok(Fate::Unknown));
+        ledger.chain.certify(&ledger.shown.lock().unwrap());
+        assert_eq!(client.fate(&live).await, Ok(Fate::Unknown), "asking has paid");
+    }
+    // The ledger is still told which time a round must pass (G25).
+    let told = ledger.shown.lock().unwrap()[0].clone();
+    assert!(told.is_ledger_only() && told.payload().is_empty());
+    assert!(told.id().expiry_ms() == expiry_ms && told.sender() != stage.fixture.sender.public());
+}
+
+#[tokio::test]
 async fn a_receipt_is_returned_only_if_the_ledger_signed_it() {
     let stage = Stage::new(&[Mute; 4]).await;
     let client = stage.client().await;

@@ -706,6 +706,9 @@ class Client:
 
         It takes the whole transaction, because a mistyped id would be dead too. Raises `Refusal`
         if the transaction is damaged or is another network's, or if the ledger does not answer.
+
+        Its bytes leave the process only once they can no longer get a position, so asking never
+        makes a payment (O4).
         """
         if not isinstance(transaction, Transaction):
             raise TypeError("fate needs the signed transaction: look an id up with `inclusion`")
@@ -755,11 +758,11 @@ class Client:
             if final and await self._node.shows_unforced(transaction.id, final.round):
                 return _fate_if_absent(transaction, final)
             return NotYetKnown()
-        request = ledger_pb2.AbsenceRequest(transaction=transaction.encoded)
+        if not ((final := await self.final_round()) and final.decides(transaction)):
+            await self._ask_for_a_later_round(transaction)
+            return NotYetKnown()
         try:
-            response = await self._call_ledger(
-                "ProveAbsence", request, ledger_pb2.AbsenceResponse, self.options.deadline_s
-            )
+            response = await self._prove_absence(transaction)
         except Refusal as refusal:
             if refusal.code in ("not_found", "already_sequenced"):
                 return NotYetKnown()
@@ -773,6 +776,25 @@ class Client:
                 raise
             require(absence.id == transaction.id, "mismatch", "it proves something else")
         return Dead(absence)
+
+    async def _prove_absence(self, shown: Transaction) -> ledger_pb2.AbsenceResponse:
+        request = ledger_pb2.AbsenceRequest(transaction=shown.encoded)
+        return await self._call_ledger(
+            "ProveAbsence", request, ledger_pb2.AbsenceResponse, self.options.deadline_s
+        )
+
+    async def _ask_for_a_later_round(self, transaction: Transaction) -> None:
+        """Asks about an empty transaction with the same expiry, by a throwaway key.
+
+        After an outage, with no committee to tell the time, the ledger's rounds pass an expiry only
+        if somebody asks about it (G25).
+        """
+        if transaction.ledger_only and transaction.expiry_ms <= time.time() * 1000:
+            empty = SenderKey.generate().sign(
+                self.committee, b"", ledger_only=True, expiry_ms=transaction.expiry_ms
+            )
+            with suppress(Refusal):
+                await self._prove_absence(empty)
 
     async def wait_fate(self, transaction: Transaction) -> Settled | Dead:
         """Waits, without limit, until the fate is known: up to two rounds after the expiry."""
