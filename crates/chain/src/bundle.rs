@@ -9,7 +9,7 @@ use larkspur_proof::{
     codec_of_fields,
 };
 
-use crate::{Load, Statement, manifest::Manifest, rules::BLOCK_BUNDLES};
+use crate::{Lane, Load, Statement, manifest::Manifest, rules::BLOCK_BUNDLES};
 
 const MANIFEST_DOMAIN: Domain = Domain::new("larkspur/manifest/v1");
 const DOMAIN: Domain = Domain::new("larkspur/bundle/v2");
@@ -51,8 +51,8 @@ impl Cursor {
 /// How blocks and acknowledgements name a bundle.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct BundleRef {
-    /// Whose bundle it is.
-    pub lane: MemberId,
+    /// Its lane, and so whose bundle it is.
+    pub lane: Lane,
     /// Its place in that lane.
     pub cursor: Cursor,
     /// Covers all of it, the member's signature too.
@@ -82,11 +82,12 @@ impl Bundle {
 
     /// Packs transactions that fit [`Load::BUNDLE_LIMIT`]. It keeps none of their buffers alive.
     pub fn new(
-        lane: MemberId,
+        lane: impl Into<Lane>,
         cursor: Cursor,
         transactions: &[Transaction],
         sign: impl FnOnce(Statement) -> Signature,
     ) -> Self {
+        let lane = lane.into();
         let size: usize = transactions.iter().map(|tx| tx.bytes().len()).sum();
         let mut bytes = Vec::with_capacity(size + Self::OVERHEAD_BYTES);
         lane.write(&mut bytes);
@@ -139,7 +140,7 @@ impl Bundle {
 
     /// Who must have signed what, for this to be a bundle of its lane.
     pub fn authorship(&self) -> (MemberId, Statement, Signature) {
-        (self.name.lane, Statement::Bundle(self.contents), self.signature)
+        (self.name.lane.member(), Statement::Bundle(self.contents), self.signature)
     }
 
     /// False for version 1, which no member makes any more.
@@ -166,14 +167,14 @@ fn digest(domain: Domain, contents: Digest, signature: Signature) -> Digest {
     domain.hash(&[&contents.0[..], &signature.0].concat())
 }
 
-fn manifest_digest(lane: MemberId, cursor: Cursor, manifest: &Manifest) -> Digest {
+fn manifest_digest(lane: Lane, cursor: Cursor, manifest: &Manifest) -> Digest {
     let mut bytes = lane.to_bytes();
     cursor.write(&mut bytes);
     manifest.write(&mut bytes);
     MANIFEST_DOMAIN.hash(&bytes)
 }
 
-fn v1_contents_digest(lane: MemberId, cursor: Cursor, transactions: &[Transaction]) -> Digest {
+fn v1_contents_digest(lane: Lane, cursor: Cursor, transactions: &[Transaction]) -> Digest {
     let mut hasher = Hasher::new(V1_CONTENTS_DOMAIN);
     hasher.update(&[lane.0]);
     hasher.update(&cursor.to_bytes());
@@ -192,7 +193,7 @@ impl Codec for Bundle {
     fn read(input: &mut Bytes) -> Result<Self, Error> {
         const TOO_LARGE: Error = Error::Malformed("the bundle is too large");
         let mut bytes = input.clone();
-        let (lane, cursor) = (MemberId::read(input)?, Cursor::read(input)?);
+        let (lane, cursor) = (Lane::read(input)?, Cursor::read(input)?);
         let is_named_by_manifest = input.first() != Some(&0);
         if is_named_by_manifest {
             codec::expect_version(input, "the bundle", VERSION)?;
@@ -248,6 +249,16 @@ mod tests {
             let name = Bundle::from_bytes(bytes).map(|it| it.name().digest);
             assert_ne!(name, Ok(bundle.name().digest), "byte {at}");
         }
+    }
+
+    #[test]
+    fn a_signature_for_one_of_a_members_lanes_does_not_cover_the_other() {
+        let [light, bulk] = [Lane::light, Lane::bulk].map(|lane| {
+            Bundle::new(lane(MemberId(2)), Cursor::default(), &[], |_| Signature([5; _]))
+        });
+        assert_eq!(light.authorship().0, bulk.authorship().0);
+        assert_ne!(light.contents, bulk.contents);
+        assert_eq!(Bundle::from_bytes(bulk.bytes().clone()).unwrap(), bulk);
     }
 
     /// Blocks on disk hold such names, so this must never change.

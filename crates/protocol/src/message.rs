@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use larkspur_chain::{Block, BlockId, Bundle, BundleRef, Cursor, Rank, View};
+use larkspur_chain::{Block, BlockId, Bundle, BundleRef, Cursor, Lane, Rank, View};
 use larkspur_proof::{
     Batch, CertifiedHeader, ClosingProof, Digest, Error, Height, Inbox, MemberSet, Round, Share,
     codec::Codec, codec_of_fields,
@@ -100,8 +100,8 @@ messages! {
     1 [LARGE_BYTES] => Bundle(bundle: Arc<Bundle>),
     /// The leader's next block, and its proofs.
     2 [CLOSING_BYTES] => Proposal(block: Arc<Block>, progress: Progress),
-    /// "I have checked every client's signature of these lanes in this block, and all are good."
-    6 => Checked(block: BlockId, lanes: MemberSet),
+    /// See [`LaneClaim`].
+    6 => Claim(block: BlockId, claim: LaneClaim),
     /// "Please commit this recovery nonce of mine."
     8 => RecoveryNonce(nonce: u128),
     /// "Are you there?"
@@ -119,10 +119,11 @@ messages! {
     14 => BlocksRequest(block: BlockId, above: Height),
     /// A block and some of its ancestors, newest first, and the proofs that may justify a vote.
     15 [LARGE_BYTES] => Blocks(blocks: Vec<Arc<Block>>, progress: Progress),
-    /// Asks for some of a block's bundles, and perhaps for its round.
-    16 => ContentsRequest(block: BlockId, bundles: Vec<BundleRef>, inbox: bool),
-    /// A bundle of that block.
-    17 [LARGE_BYTES] => FetchedBundle(block: BlockId, bundle: Arc<Bundle>),
+    /// Asks for some bundles, which a block may name, and perhaps for that block's round. The last flag
+    /// says that manifests will do, though the answer may always be whole.
+    16 => ContentsRequest(block: Option<BlockId>, bundles: Vec<BundleRef>, inbox: bool, manifests: bool),
+    /// One of those bundles, and the block of the request.
+    17 [LARGE_BYTES] => FetchedBundle(block: Option<BlockId>, bundle: Arc<Bundle>),
     /// The round of that block.
     18 [Message::MAX_BYTES] => FetchedInbox(inbox: Arc<Inbox>),
     /// Asks for certified batches.
@@ -141,11 +142,11 @@ messages! {
     26 => RoundsHeld(through: Round),
     /// "Before my start with this nonce, no block above this rank had a QC" (R13).
     27 => Started(nonce: u128, highest_voted: Rank),
-    /// "I have sent you my bundles at these cursors, and you have not acknowledged them" (L4). It
-    /// travels behind them. The answer repeats the number.
-    28 => Unacknowledged(attempt: u64, cursors: Vec<Cursor>),
+    /// "I have sent you the bundles at these cursors of this lane of mine, and you have not acknowledged them" (L4).
+    /// It travels behind them. The answer repeats the number.
+    28 => Unacknowledged(lane: Lane, attempt: u64, cursors: Vec<Cursor>),
     /// "These of them have not come."
-    29 => Lost(attempt: u64, cursors: Vec<Cursor>),
+    29 => Lost(lane: Lane, attempt: u64, cursors: Vec<Cursor>),
     /// "What time is it?" The number is the sender's steady clock.
     30 => TimeRequest(asked_ms: u64),
     /// That number, the sender's own wall clock (with the top bit set if it is unconfirmed, T5), and
@@ -159,6 +160,8 @@ messages! {
     38 => FinalWanted,
     /// "This epoch has closed, and I have left it" (N5).
     40 [CLOSING_BYTES] => Closed(proof: ClosingProof),
+    /// "Only these members get the payloads of my bulk lane." No member uses that lane yet.
+    50 => Holders(holders: MemberSet),
 }
 
 impl From<VotingMessage> for Message {
@@ -200,18 +203,40 @@ impl Message {
     }
 }
 
+/// What a member vouches for in a block. Each set has the members whose lanes are meant.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct LaneClaim {
+    /// "I have checked every client's signature of these light lanes, and all are good" (K2).
+    pub good_light: MemberSet,
+    /// The same for bulk lanes, which no block names yet.
+    pub good_bulk: MemberSet,
+    /// "I have the payloads of these bulk lanes on disk."
+    pub synced_bulk: MemberSet,
+}
+
+codec_of_fields!(LaneClaim { good_light, good_bulk, synced_bulk });
+
+impl LaneClaim {
+    /// The claim that these members' light lanes are good.
+    pub fn of_light(good_light: MemberSet) -> Self {
+        Self { good_light, ..Self::default() }
+    }
+}
+
 /// What a member has to add about the bundles that it knows of.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Acknowledgements {
     /// "These came from their own members, and I will keep them until my log passes them" (L4).
     pub held: Vec<BundleRef>,
+    /// The same of bulk bundles of which the sender has only the manifest. No member says this yet.
+    pub manifests: Vec<BundleRef>,
     /// "A quorum acknowledged these half a deadline ago, and they are not committed" (L5).
     pub overdue: Vec<BundleRef>,
     /// How long work waits for the sender's CPU or disk (L6).
     pub queue_ms: u64,
 }
 
-codec_of_fields!(Acknowledgements { held, overdue, queue_ms });
+codec_of_fields!(Acknowledgements { held, manifests, overdue, queue_ms });
 
 impl Acknowledgements {
     /// The most names in either list, so that the message is small.

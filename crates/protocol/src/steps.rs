@@ -34,7 +34,7 @@ impl Urgency {
             Event::Message(_, message) => match message {
                 Message::Bundle(_) => Self::IfContentsAreMissing,
                 Message::Vote(_) => Self::IfQcAbove(safety.signer().high_qc().ballot.rank()),
-                Message::Checked(block, _) => Self::IfVerdictsAreIn(*block),
+                Message::Claim(block, _) => Self::IfVerdictsAreIn(*block),
                 Message::EarlyShare(rank, ..) => Self::IfEarlyQuorum(rank.height),
                 Message::Acknowledgements(_)
                 | Message::OrderVote(_)

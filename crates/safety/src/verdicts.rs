@@ -32,7 +32,8 @@ pub struct Checked {
 impl Check {
     /// The check of these lanes in a complete block, or `None` if it has none of them.
     pub fn new(node: &Node, block: BlockId, lanes: MemberSet) -> Option<Self> {
-        let bundles = node.contents().bundles().filter(|it| lanes.contains(it.name().lane));
+        let bundles =
+            node.contents().bundles().filter(|it| lanes.contains(it.name().lane.member()));
         let bundles: Vec<_> = bundles.cloned().collect();
         let is_needed = node.contents().is_complete() && !bundles.is_empty();
         is_needed.then(|| Self { block, bundles, is_authentic: node.is_authentic() })
@@ -46,10 +47,12 @@ impl Check {
     /// Checks all at once, and lane by lane only if that fails.
     pub fn run(self, mut all_good: impl FnMut(Vec<&Transaction>) -> bool) -> Checked {
         let mut passes = |lanes: MemberSet| {
-            let bundles = self.bundles.iter().filter(|bundle| lanes.contains(bundle.name().lane));
+            let bundles =
+                self.bundles.iter().filter(|bundle| lanes.contains(bundle.name().lane.member()));
             all_good(bundles.flat_map(|bundle| bundle.transactions()).collect())
         };
-        let lanes: MemberSet = self.bundles.iter().map(|bundle| bundle.name().lane).collect();
+        let lanes: MemberSet =
+            self.bundles.iter().map(|bundle| bundle.name().lane.member()).collect();
         let good = match passes(lanes) {
             true => lanes,
             false => lanes.iter().filter(|&lane| passes([lane].into_iter().collect())).collect(),

@@ -7,8 +7,8 @@ use larkspur_proof::{
     Committee, Digest, Height, MemberId, Transaction, TransactionDraft, Via, codec::Codec,
 };
 use larkspur_protocol::{
-    Acknowledgements, Block, BlockId, Bundle, BundleRef, Cursor, Event, Keys, Load, Message, Now,
-    Progress, Qc, Rank, Sign, Statement, Status,
+    Acknowledgements, Block, BlockId, Bundle, BundleRef, Cursor, Event, Keys, LaneClaim, Load,
+    Message, Now, Progress, Qc, Rank, Sign, Statement, Status,
 };
 
 use crate::{engine::TICK_MS, well_signed};
@@ -106,24 +106,29 @@ impl Flooder {
         match number % 5 {
             _ if number.is_multiple_of(100) => {
                 let (held, overdue) = (self.made_up_names(), self.made_up_names());
-                Message::Acknowledgements(Acknowledgements { held, overdue, queue_ms: 0 })
+                Message::Acknowledgements(Acknowledgements {
+                    held,
+                    overdue,
+                    queue_ms: 0,
+                    manifests: Vec::new(),
+                })
             }
             0 => Message::Ping,
             1 => Message::Complaint(Default::default()),
             2 => Message::RecoveryNonce(rand::random()),
             3 => Message::OrderVote(Rank { view: status.view, height }),
-            _ => Message::Checked(
+            _ => Message::Claim(
                 BlockId { height, digest: Digest(rand::random()) },
-                status.connected,
+                LaneClaim::of_light(status.connected),
             ),
         }
     }
 
     /// In every lane, and beyond any cursor that a log will pass.
     fn made_up_names(&self) -> Vec<BundleRef> {
-        let name = |lane| {
+        let name = |member: MemberId| {
             let cursor = Cursor { incarnation: u64::MAX, sequence: rand::random() };
-            BundleRef { lane, cursor, ..BundleRef::default() }
+            BundleRef { lane: member.into(), cursor, ..BundleRef::default() }
         };
         let lanes = Vec::from_iter(self.committee.ids()).into_iter().cycle();
         lanes.take(Acknowledgements::MAX_NAMES).map(name).collect()
@@ -133,12 +138,12 @@ impl Flooder {
         match number % 4 {
             _ if number.is_multiple_of(100) => {
                 let names = self.seen.iter().copied().chain(self.made_up_names());
-                Message::ContentsRequest(block.id(), names.collect(), false)
+                Message::ContentsRequest(Some(block.id()), names.collect(), false, false)
             }
             0 => Message::ReportRequest(number.into()),
             1 => Message::BatchesRequest(Height(status.certified.0.saturating_sub(64)), u8::MAX),
             2 => Message::BlocksRequest(block.id(), Height(0)),
-            _ => Message::ContentsRequest(block.id(), block.bundles.clone(), true),
+            _ => Message::ContentsRequest(Some(block.id()), block.bundles.clone(), true, false),
         }
     }
 

@@ -1,6 +1,6 @@
 //! What members tell each other about bundles: acknowledgements (L4) and reports (L5).
 
-use larkspur_chain::{BundleRef, Cursor};
+use larkspur_chain::{BundleRef, Cursor, Lane};
 use larkspur_proof::MemberId;
 use larkspur_safety::Safety;
 
@@ -22,21 +22,21 @@ impl Mempool {
         cx: &Context,
         safety: &Safety,
         from: MemberId,
-        Acknowledgements { held, overdue, queue_ms }: Acknowledgements,
+        Acknowledgements { held, overdue, queue_ms, .. }: Acknowledgements,
     ) {
         let now_ms = cx.clock.now_ms;
         self.queueing.on_reported(from, queue_ms, now_ms);
         for name in held.into_iter().filter(|name| is_unsequenced(safety, name)) {
-            let lane = &mut self.pool.lanes[name.lane.index()];
+            let lane = &mut self.pool[name.lane];
             if lane.availability.add(from, Word::Acknowledgement, name, now_ms)
-                && name.lane == cx.me
+                && name.lane.member() == cx.me
                 && let Some(sent_ms) = lane.arrived_ms(&name)
             {
                 self.queueing.on_acknowledged(from, now_ms - sent_ms, now_ms);
             }
         }
         for name in overdue.into_iter().filter(|name| is_unsequenced(safety, name)) {
-            self.pool.lanes[name.lane.index()].availability.add(from, Word::Report, name, now_ms);
+            self.pool[name.lane].availability.add(from, Word::Report, name, now_ms);
         }
     }
 
@@ -61,7 +61,7 @@ impl Mempool {
 
     fn say(&mut self, cx: &Context, word: Word, name: BundleRef) {
         let now_ms = cx.clock.now_ms;
-        if self.pool.lanes[name.lane.index()].availability.add(cx.me, word, name, now_ms) {
+        if self.pool[name.lane].availability.add(cx.me, word, name, now_ms) {
             let (unsent, _) = self.unsent.get_or_insert((Acknowledgements::default(), now_ms));
             match word {
                 Word::Acknowledgement => unsent.held.push(name),
@@ -114,18 +114,26 @@ impl Mempool {
         cx: &mut Context,
         safety: &Safety,
         from: MemberId,
-        (attempt, mut cursors): (u64, Vec<Cursor>),
+        (lane, attempt, mut cursors): (Lane, u64, Vec<Cursor>),
     ) {
-        let (lane, sequenced) = (&self.pool.lanes[from.index()], &safety.tree().root().cursors);
-        cursors.retain(|&cursor| cursor >= sequenced[from.index()] && !lane.has_received(cursor));
+        let Some(pooled) = self.pool.get(lane).filter(|_| lane.member() == from) else { return };
+        let sequenced = &safety.tree().root().cursors;
+        cursors.retain(|&cursor| cursor >= sequenced[from.index()] && !pooled.has_received(cursor));
         if !cursors.is_empty() && !is_far_behind(safety) {
-            cx.outbox.send(Recipient::One(from), NonVoting::Lost(attempt, cursors));
+            cx.outbox.send(Recipient::One(from), NonVoting::Lost(lane, attempt, cursors));
         }
     }
 
     /// A peer answers that these of this member's bundles have not come.
-    pub fn on_lost(&mut self, cx: &mut Context, from: MemberId, answer: (u64, &[Cursor])) {
-        self.retransmission.on_lost(cx, &self.lane, from, answer);
+    pub fn on_lost(
+        &mut self,
+        cx: &mut Context,
+        from: MemberId,
+        (lane, attempt, cursors): (Lane, u64, &[Cursor]),
+    ) {
+        if lane == Lane::light(cx.me) {
+            self.retransmission.on_lost(cx, &self.lane, from, (attempt, cursors));
+        }
     }
 }
 
@@ -138,7 +146,7 @@ fn said<'a>(
     let names =
         |word| lanes.clone().flat_map(move |it| it.availability.said_by(me, word).take(most));
     let (held, overdue) = (names(Word::Acknowledgement).collect(), names(Word::Report).collect());
-    Acknowledgements { held, overdue, queue_ms: 0 }
+    Acknowledgements { held, overdue, ..Acknowledgements::default() }
 }
 
 /// Sends as many messages as the names need.
@@ -147,7 +155,8 @@ fn send(cx: &mut Context, to: Recipient, mut rest: Acknowledgements) {
         |names: &mut Vec<_>| names.drain(..names.len().min(Acknowledgements::MAX_NAMES)).collect();
     while !rest.held.is_empty() || !rest.overdue.is_empty() {
         let (held, overdue) = (first(&mut rest.held), first(&mut rest.overdue));
-        let part = Acknowledgements { held, overdue, queue_ms: rest.queue_ms };
+        let part =
+            Acknowledgements { held, manifests: Vec::new(), overdue, queue_ms: rest.queue_ms };
         cx.outbox.send(to, NonVoting::Acknowledgements(part));
     }
 }

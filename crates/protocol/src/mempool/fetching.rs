@@ -12,8 +12,7 @@ use crate::context::Context;
 impl Mempool {
     /// The members that have acknowledged it.
     pub fn holders(&self, name: &BundleRef) -> MemberSet {
-        let tally =
-            self.pool.lanes.get(name.lane.index()).and_then(|it| it.availability.tally(name));
+        let tally = self.pool.get(name.lane).and_then(|it| it.availability.tally(name));
         tally.map_or(MemberSet::default(), |tally| tally.acknowledged)
     }
 
@@ -25,15 +24,15 @@ impl Mempool {
     /// The same for one bundle. A silent member sends no more, and bundles come in order, so some are
     /// not on their way. A batch usually brings those, but none is certified if the quorum needs this member.
     pub fn patience_for_ms(&self, cx: &Context, name: &BundleRef) -> u64 {
-        let is_passed_over = name.cursor < self.pool.lanes[name.lane.index()].awaited_cursor();
+        let is_passed_over = name.cursor < self.pool[name.lane].awaited_cursor();
         let working = || cx.peers.heard().iter().filter(|&peer| cx.is_working(peer)).count();
         let is_urgent = is_passed_over && working() < cx.committee.quorum();
-        if is_urgent || cx.peers.is_silent(name.lane) { 0 } else { self.patience_ms(cx) }
+        if is_urgent || cx.peers.is_silent(name.lane.member()) { 0 } else { self.patience_ms(cx) }
     }
 
     /// Whether a missing bundle may, for that reason, still be queued on its lane's connection (R11).
     pub fn is_queued(&self, cx: &Context, name: &BundleRef) -> bool {
-        let lane = &self.pool.lanes[name.lane.index()];
+        let lane = &self.pool[name.lane];
         let since_ms = lane.availability.tally(name).and_then(|it| it.acknowledged_ms);
         name.cursor >= lane.awaited_cursor()
             && since_ms.is_some_and(|since_ms| !cx.clock.passed(since_ms, self.patience_ms(cx)))
@@ -41,6 +40,6 @@ impl Mempool {
 
     /// Keeps a bundle that was fetched for a block, in case another block names it.
     pub fn on_fetched(&mut self, bundle: &Arc<Bundle>) {
-        self.pool.lanes[bundle.name().lane.index()].availability.keep(bundle);
+        self.pool[bundle.name().lane].availability.keep(bundle);
     }
 }

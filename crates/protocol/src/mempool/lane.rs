@@ -10,7 +10,7 @@ use crate::{clock::Clock, limits::LANE_BUNDLES};
 /// How many bits of an incarnation are random. The other 44 hold the clock for 500 years.
 const SALT_BITS: u32 = 20;
 
-pub struct Lane {
+pub struct OwnLane {
     limit: Load,
     salt: u64,
     load: Load,
@@ -24,7 +24,7 @@ pub struct Lane {
     pub sealed_ms: u64,
 }
 
-impl Lane {
+impl OwnLane {
     pub fn new(limit: Load, random: u64) -> Self {
         Self {
             limit,

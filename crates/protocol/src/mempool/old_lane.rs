@@ -4,12 +4,12 @@ use larkspur_chain::Checkpoint;
 use larkspur_proof::{Entries, MemberId, Transaction, codec::Codec};
 use larkspur_safety::Safety;
 
-use super::{Mempool, lane::Lane, pass_own_bundles};
+use super::{Mempool, lane::OwnLane, pass_own_bundles};
 use crate::{context::Context, time::Belief};
 
 /// A member's lane of an epoch that has closed.
 pub struct OldLane {
-    lane: Lane,
+    lane: OwnLane,
     epoch: u64,
     member: MemberId,
     /// Its view of a jump of its clock, which goes to the same replica (T5).

@@ -1,8 +1,11 @@
 //! Every lane's unsequenced bundles, and which of them to acknowledge (L4).
 
-use std::sync::Arc;
+use std::{
+    ops::{Index, IndexMut},
+    sync::Arc,
+};
 
-use larkspur_chain::{Bundle, BundleRef, Cursor, Load};
+use larkspur_chain::{Bundle, BundleRef, Cursor, Lane, Load};
 use larkspur_proof::{Committee, MemberId};
 
 use super::{
@@ -80,6 +83,7 @@ impl PooledLane {
 }
 
 pub struct Pool {
+    /// The light lanes, by member. No member sends or acknowledges a bulk bundle yet.
     pub lanes: Vec<PooledLane>,
     /// For each of a lane's two queues.
     limit: Load,
@@ -98,10 +102,15 @@ impl Pool {
         Self { lanes: committee.ids().map(lane).collect(), limit: most + most }
     }
 
+    /// A lane, if it is one of those here.
+    pub fn get(&self, lane: Lane) -> Option<&PooledLane> {
+        self.lanes.get(usize::from(lane.0))
+    }
+
     /// Adds an unsequenced bundle that came from its own member.
     pub fn insert(&mut self, bundle: Arc<Bundle>, now_ms: u64) {
         let BundleRef { lane, cursor, .. } = *bundle.name();
-        let PooledLane { waiting, acknowledged, .. } = &mut self.lanes[lane.index()];
+        let PooledLane { waiting, acknowledged, .. } = &mut self.lanes[lane.member().index()];
         // Its member has restarted, and nobody is waiting for the old incarnation any more.
         waiting.drop_while(|at| at.incarnation != cursor.incarnation);
         if acknowledged.at(cursor).is_none() {
@@ -151,6 +160,20 @@ impl Pool {
             lane.acknowledged.drop_while(|at| at < cursor);
             lane.availability.advance(cursor);
         }
+    }
+}
+
+impl Index<Lane> for Pool {
+    type Output = PooledLane;
+
+    fn index(&self, lane: Lane) -> &PooledLane {
+        &self.lanes[usize::from(lane.0)]
+    }
+}
+
+impl IndexMut<Lane> for Pool {
+    fn index_mut(&mut self, lane: Lane) -> &mut PooledLane {
+        &mut self.lanes[usize::from(lane.0)]
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use larkspur_chain::{Bundle, BundleRef};
+use larkspur_chain::{Bundle, BundleRef, Lane};
 use larkspur_proof::{MemberId, MemberSet};
 use larkspur_safety::{Misbehaviour, Safety};
 
@@ -64,7 +64,7 @@ impl Mempool {
     ) {
         // Only the first bundle of an incarnation may be empty (L1).
         let BundleRef { lane, cursor, load, .. } = *bundle.name();
-        if lane != from || (load.transactions == 0 && cursor.sequence > 0) {
+        if lane != Lane::light(from) || (load.transactions == 0 && cursor.sequence > 0) {
             return cx.blame(Misbehaviour::by(from, "an empty bundle, or one of another lane"));
         }
         if !bundle.is_named_by_manifest() {

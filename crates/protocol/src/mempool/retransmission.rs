@@ -4,10 +4,10 @@
 //! would lengthen. So the member asks. Its question travels behind the bundles on their connection,
 //! so whatever has not come by then is lost, and only that is sent again.
 
-use larkspur_chain::Cursor;
+use larkspur_chain::{Cursor, Lane};
 use larkspur_proof::MemberId;
 
-use super::{lane::Lane, pool::PooledLane};
+use super::{lane::OwnLane, pool::PooledLane};
 use crate::{Recipient, context::Context, message::NonVoting};
 
 #[derive(Clone, Copy, Default)]
@@ -31,7 +31,7 @@ impl Retransmission {
     pub fn ask(
         &mut self,
         cx: &mut Context,
-        (lane, pooled): (&Lane, &PooledLane),
+        (lane, pooled): (&OwnLane, &PooledLane),
         to: MemberId,
         then_ms: u64,
     ) {
@@ -43,7 +43,10 @@ impl Retransmission {
             let (peer, cursors) =
                 (&mut self.peers[to.index()], Vec::from_iter(names.map(|it| it.cursor)));
             peer.asked_through = cursors.last().copied();
-            cx.outbox.send(Recipient::One(to), NonVoting::Unacknowledged(peer.attempt, cursors));
+            cx.outbox.send(
+                Recipient::One(to),
+                NonVoting::Unacknowledged(Lane::light(cx.me), peer.attempt, cursors),
+            );
         }
     }
 
@@ -52,7 +55,7 @@ impl Retransmission {
     pub fn on_lost(
         &mut self,
         cx: &mut Context,
-        lane: &Lane,
+        lane: &OwnLane,
         from: MemberId,
         (attempt, cursors): (u64, &[Cursor]),
     ) {

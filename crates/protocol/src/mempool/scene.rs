@@ -47,7 +47,7 @@ impl Scene {
 
     pub fn say(&mut self, members: u8, word: Word, name: BundleRef) {
         for member in (0..members).map(MemberId) {
-            self.pool.lanes[name.lane.index()].availability.add(member, word, name, 0);
+            self.pool[name.lane].availability.add(member, word, name, 0);
         }
     }
 

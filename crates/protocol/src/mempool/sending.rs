@@ -6,7 +6,7 @@ use larkspur_chain::{Cursor, Exclusion};
 use larkspur_proof::{Entries, Transaction};
 use larkspur_safety::Safety;
 
-use super::{Mempool, lane::Lane, unverified::Arrival};
+use super::{Mempool, lane::OwnLane, unverified::Arrival};
 use crate::{Reason, admission::cost, context::Context, lag::is_voting, message::NonVoting};
 
 impl Mempool {
@@ -63,7 +63,7 @@ impl Mempool {
 pub(super) fn pass_own_bundles(
     cx: &mut Context,
     safety: &Safety,
-    (lane, sequenced): (&mut Lane, Cursor),
+    (lane, sequenced): (&mut OwnLane, Cursor),
     entries: &Entries,
 ) {
     let passed = lane.advance(sequenced);

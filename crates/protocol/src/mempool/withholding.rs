@@ -9,7 +9,7 @@ use larkspur_chain::Cursor;
 use larkspur_proof::{MemberId, MemberSet};
 use larkspur_safety::Safety;
 
-use super::lane::Lane;
+use super::lane::OwnLane;
 use crate::{
     Recipient,
     clock::Repeat,
@@ -99,7 +99,7 @@ impl Withholding {
     }
 
     /// Sends each peer that is no longer behind what it has missed of the lane.
-    pub fn release(&mut self, cx: &mut Context, lane: &Lane) {
+    pub fn release(&mut self, cx: &mut Context, lane: &OwnLane) {
         for (id, peer) in (0..).map(MemberId).zip(&mut self.peers) {
             let is_over = |_: &mut Cursor| cx.clock.passed(peer.behind_until_ms, 0);
             let Some(first) = peer.withheld_from.take_if(is_over) else { continue };

@@ -296,7 +296,7 @@ impl Caller {
         let tree = self.safety.tree_mut();
         tree.insert(proposal.block.clone());
         // The caller vouches only for bundles that came over a member's link.
-        let linked = proposal.bundles.iter().filter(|it| it.name().lane.index() < 4);
+        let linked = proposal.bundles.iter().filter(|it| it.name().lane.0 < 4);
         let named = |name: &_| linked.clone().find(|bundle| bundle.name() == name);
         tree.fill(proposal.id(), named, proposal.inbox.as_ref());
     }

@@ -102,7 +102,7 @@ impl Behavior for ScarceBundles {
             Event::Message(from, Message::Acknowledgements(said))
                 if context.honest.contains(*from) =>
             {
-                let own = said.held.iter().filter(|name| name.lane == context.me);
+                let own = said.held.iter().filter(|name| name.lane.member() == context.me);
                 let after = own.map(|name| name.cursor.next());
                 self.unacknowledged = after.fold(self.unacknowledged, Cursor::max);
             }
@@ -205,7 +205,8 @@ pub struct FalseAcknowledgements {
 impl Behavior for FalseAcknowledgements {
     fn on_event(&mut self, context: &mut Context, event: &Event) -> bool {
         if let Event::Message(_, Message::Acknowledgements(said)) = event {
-            let attackers = said.held.iter().filter(|name| !context.honest.contains(name.lane));
+            let attackers =
+                said.held.iter().filter(|name| !context.honest.contains(name.lane.member()));
             let news = Vec::from_iter(attackers.copied().filter(|it| self.vouched.insert(*it)));
             if !news.is_empty() {
                 context.broadcast(&Context::vouch_for(news));
@@ -219,7 +220,8 @@ impl Behavior for FalseAcknowledgements {
             self.next_repeat_ms = context.unix_ms + 1_000;
             let cursor = Cursor { incarnation: u64::MAX, sequence: 0 };
             let load = Load { transactions: 1, bytes: 200 };
-            let made_up = |lane| BundleRef { lane, cursor, load, ..BundleRef::default() };
+            let made_up =
+                |id: MemberId| BundleRef { lane: id.into(), cursor, load, ..BundleRef::default() };
             context.broadcast(&Context::vouch_for(context.committee.ids().map(made_up).collect()));
         }
     }
@@ -247,7 +249,7 @@ impl Behavior for Abstain {
             Message::OrderVote(rank) | Message::Committed(rank) | Message::EarlyShare(rank, ..) => {
                 context.is_honestly_led(rank.view)
             }
-            Message::Share(..) | Message::Checked(..) => !self.is_attacker_leading,
+            Message::Share(..) | Message::Claim(..) => !self.is_attacker_leading,
             _ => false,
         };
         (!is_help).then_some(sent)

@@ -66,7 +66,7 @@ impl Behavior for CrossedAnswers {
                 None
             }
             Message::Proposal(block, progress) => {
-                if block.bundles.iter().any(|name| name.lane == context.me) {
+                if block.bundles.iter().any(|name| name.lane.member() == context.me) {
                     self.real.get_or_insert_with(|| Block::clone(block));
                 }
                 let Some(real) = &self.real else { return Some(sent) };
@@ -103,7 +103,7 @@ impl Behavior for UselessAnswers {
     fn on_send(&mut self, context: &mut Context, to: MemberId, sent: Message) -> Option<Message> {
         Some(match sent {
             Message::FetchedBundle(_, bundle) if context.honest.contains(to) => {
-                Message::FetchedBundle(Qc::GENESIS.ballot.block, bundle)
+                Message::FetchedBundle(Some(Qc::GENESIS.ballot.block), bundle)
             }
             _ => sent,
         })

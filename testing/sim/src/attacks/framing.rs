@@ -91,7 +91,7 @@ fn script(
     let bait = Arc::new(Block { view, bundles: names, tc: None, ..emptied(&last) });
     let (bait_id, carrier) = (bait.id(), child_of(&bait, &last, 2));
     let propose_on = |parent| Message::Proposal(child_of(parent, &last, 1), opening.clone());
-    let serve = |bundle| Message::FetchedBundle(bait_id, bundle);
+    let serve = |bundle| Message::FetchedBundle(Some(bait_id), bundle);
     let small = bundles.pop().expect("there is one for the attacker's lane");
     let end_view = report_of(Progress { qc, tc: None });
     [

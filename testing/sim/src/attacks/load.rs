@@ -39,7 +39,8 @@ impl Stockpile {
 impl Behavior for Stockpile {
     fn on_event(&mut self, context: &mut Context, event: &Event) -> bool {
         if let Event::Message(_, Message::Acknowledgements(said)) = event {
-            self.saved.extend(said.held.iter().filter(|it| !context.honest.contains(it.lane)));
+            self.saved
+                .extend(said.held.iter().filter(|it| !context.honest.contains(it.lane.member())));
         }
         !matches!(event, Event::Submit(_))
     }
@@ -126,9 +127,10 @@ impl Behavior for GreedyRequests {
         let held = std::mem::take(&mut self.held);
         for to in MemberSet::from_iter(held.iter().map(|it| it.0)).iter() {
             let names = held.iter().filter(|it| it.0 == to).map(|it| it.1).collect();
-            context
-                .messages
-                .push((to, Message::ContentsRequest(Qc::GENESIS.ballot.block, names, false)));
+            context.messages.push((
+                to,
+                Message::ContentsRequest(Some(Qc::GENESIS.ballot.block), names, false, false),
+            ));
         }
     }
 }

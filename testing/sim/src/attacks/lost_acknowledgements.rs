@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use larkspur_proof::{Digest, MemberId, MemberSet};
 use larkspur_protocol::{
-    Acknowledgements, Bundle, BundleRef, Cursor, Event, Message, Statement, Status,
+    Acknowledgements, Bundle, BundleRef, Cursor, Event, LaneClaim, Message, Statement, Status,
 };
 
 use super::{Behavior, Context, SMALL_BYTES};
@@ -56,7 +56,12 @@ struct Attempt {
 
 /// Has every attacker acknowledge and report these bundles to `to`. The others read `to` from `queue_ms`.
 fn acknowledge(context: &mut Context, delay_ms: u64, held: Vec<BundleRef>, to: MemberSet) {
-    let said = Acknowledgements { overdue: held.clone(), held, queue_ms: to.0 as u64 };
+    let said = Acknowledgements {
+        overdue: held.clone(),
+        held,
+        queue_ms: to.0 as u64,
+        manifests: Vec::new(),
+    };
     let me = context.me;
     for to in to.iter().chain(context.attackers().iter().filter(|&it| it != me)) {
         context.send_after(delay_ms, to, Message::Acknowledgements(said.clone()));
@@ -123,8 +128,9 @@ impl Behavior for LostAcknowledgements {
             Event::Message(from, Message::Acknowledgements(said)) => {
                 for attempt in self.attempt.iter().filter(|it| it.namer == *from) {
                     for (signal, bundle) in SIGNALS.iter().zip(&attempt.forged) {
-                        let is_signal =
-                            |it: &BundleRef| it.lane == context.me && it.cursor.sequence == *signal;
+                        let is_signal = |it: &BundleRef| {
+                            it.lane.member() == context.me && it.cursor.sequence == *signal
+                        };
                         let message = Message::Bundle(bundle.clone());
                         context
                             .messages
@@ -134,14 +140,16 @@ impl Behavior for LostAcknowledgements {
             }
             // The block that passes the large bundles must commit without the half that lacks them.
             Event::Message(_, Message::Proposal(block, _))
-                if block
-                    .bundles
-                    .iter()
-                    .any(|it| it.lane == chief(context) && it.load.bytes >= WINDOW_BYTES) =>
+                if block.bundles.iter().any(|it| {
+                    it.lane.member() == chief(context) && it.load.bytes >= WINDOW_BYTES
+                }) =>
             {
                 context.broadcast(&Message::Vote(context.vote(block.ballot())));
                 context.broadcast(&Message::OrderVote(block.rank()));
-                context.broadcast(&Message::Checked(block.id(), context.committee.ids().collect()));
+                context.broadcast(&Message::Claim(
+                    block.id(),
+                    LaneClaim::of_light(context.committee.ids().collect()),
+                ));
             }
             _ => {}
         }

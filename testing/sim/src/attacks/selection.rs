@@ -47,7 +47,7 @@ impl Behavior for OutrunAndCensor {
             Message::OrderVote(_)
             | Message::Committed(_)
             | Message::Acknowledgements(_)
-            | Message::Checked(..)
+            | Message::Claim(..)
             | Message::Share(..)
             | Message::EarlyShare(..)
             | Message::Batch(_)
@@ -102,7 +102,7 @@ impl Behavior for DripBundles {
             if context.unix_ms >= self.next_drip_ms {
                 self.next_drip_ms = context.unix_ms + self.interval_ms;
                 let mut lanes = BTreeSet::new();
-                let firsts = self.backlog.1.extract_if(.., |name| lanes.insert(name.lane));
+                let firsts = self.backlog.1.extract_if(.., |name| lanes.insert(name.lane.member()));
                 let firsts = Vec::from_iter(firsts);
                 block.bundles = interleave(&context.committee, block.id().height, &firsts);
             }

@@ -134,7 +134,7 @@ impl Behavior for BuriedVotes {
         match message {
             Message::ContentsRequest(..) if from == victim(context) => return false,
             Message::BlocksRequest(..) if from == victim(context) => return false,
-            Message::ContentsRequest(id, names, _) => {
+            Message::ContentsRequest(id, names, ..) => {
                 for (place, bundle) in self.bundles.iter().enumerate() {
                     if names.contains(bundle.name()) {
                         let delay_ms = if place == 0 && self.more_blocks > 0 { LATE_MS } else { 0 };
@@ -210,7 +210,8 @@ impl CloggedWindows {
         let block = Block { bundles: decoys.iter().map(|it| *it.name()).collect(), ..real.clone() };
         let me = context.me;
         for to in context.attackers().iter().filter(|&it| it != me) {
-            let share = |it: &Arc<Bundle>| (to, Message::FetchedBundle(block.id(), it.clone()));
+            let share =
+                |it: &Arc<Bundle>| (to, Message::FetchedBundle(Some(block.id()), it.clone()));
             context.messages.extend(decoys.iter().map(share));
         }
         context.messages.push((victim(context), Message::Proposal(block.into(), progress.clone())));
@@ -227,11 +228,12 @@ impl Behavior for CloggedWindows {
                 self.decoys.push(it.clone());
                 true
             }
-            Event::Message(from, Message::ContentsRequest(_, names, _))
+            Event::Message(from, Message::ContentsRequest(_, names, ..))
                 if *from == victim(context) =>
             {
                 let asked = self.decoys.iter().filter(|it| names.contains(it.name()));
-                let answer = |it| (*from, Message::FetchedBundle(Qc::GENESIS.ballot.block, it));
+                let answer =
+                    |it| (*from, Message::FetchedBundle(Some(Qc::GENESIS.ballot.block), it));
                 context.messages.extend(asked.cloned().map(answer));
                 false
             }
@@ -242,7 +244,7 @@ impl Behavior for CloggedWindows {
 
     fn on_send(&mut self, context: &mut Context, to: MemberId, sent: Message) -> Option<Message> {
         if let Message::Proposal(block, progress) = &sent {
-            if !self.has_lied && block.bundles.iter().any(|name| name.lane == context.me) {
+            if !self.has_lied && block.bundles.iter().any(|name| name.lane.member() == context.me) {
                 self.lie(context, block, progress);
             }
             // The guesses must be out before the victim hears of the real block.
@@ -291,7 +293,7 @@ impl Behavior for StaleHolders {
 
     fn on_send(&mut self, context: &mut Context, to: MemberId, sent: Message) -> Option<Message> {
         if let Message::Proposal(block, progress) = &sent
-            && block.bundles.iter().any(|name| name.lane == context.me)
+            && block.bundles.iter().any(|name| name.lane.member() == context.me)
             && !std::mem::replace(&mut self.has_lied, true)
         {
             let block = Block { bundles: self.decoys.clone(), ..Block::clone(block) };

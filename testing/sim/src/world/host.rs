@@ -304,7 +304,7 @@ impl Host {
                     self.amnesia = Amnesia::None;
                 }
             }
-            Message::Checked(block, _) => {
+            Message::Claim(block, _) => {
                 coverage.note_if(!process.claimed.insert(*block), Path::FallbackCheck);
             }
             Message::Bundle(bundle) => {

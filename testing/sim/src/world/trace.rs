@@ -32,6 +32,7 @@ fn proofs(Progress { qc, tc }: &Progress) -> String {
 
 impl fmt::Display for Brief<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let named = |id: &Option<_>| id.map_or("no block".to_owned(), block);
         match self.0 {
             Message::Bundle(bundle) => write!(f, "bundle {:?}", bundle.name().cursor),
             Message::Proposal(proposed, progress) => {
@@ -54,7 +55,9 @@ impl fmt::Display for Brief<'_> {
             Message::Timeout(timeout, progress) => {
                 write!(f, "timeout v{}, {}", timeout.view, proofs(progress))
             }
-            Message::Checked(id, lanes) => write!(f, "checked {} {:b}", block(*id), lanes.0),
+            Message::Claim(id, lanes) => {
+                write!(f, "checked {} {:b}", block(*id), lanes.good_light.0)
+            }
             Message::Share(height, header, _) => {
                 write!(f, "share h{height} {:.4}", header.to_string())
             }
@@ -67,14 +70,14 @@ impl fmt::Display for Brief<'_> {
             }
             Message::BlocksRequest(id, above) => write!(f, "wants {} above {above}", block(*id)),
             Message::Blocks(blocks, _) => write!(f, "{} fetched blocks", blocks.len()),
-            Message::ContentsRequest(id, bundles, round) => {
-                write!(f, "wants of {} {:?}, round {round}", block(*id), names(bundles))
+            Message::ContentsRequest(id, bundles, round, _) => {
+                write!(f, "wants of {} {:?}, round {round}", named(id), names(bundles))
             }
             Message::Acknowledgements(it) => {
                 write!(f, "holds {:?}, overdue {:?}", names(&it.held), names(&it.overdue))
             }
             Message::Committed(committed) => write!(f, "committed {}", rank(*committed)),
-            Message::FetchedBundle(id, _) => write!(f, "fetched bundle of {}", block(*id)),
+            Message::FetchedBundle(id, _) => write!(f, "fetched bundle of {}", named(id)),
             Message::FetchedInbox(inbox) => write!(f, "fetched round {}", inbox.round.header.round),
             Message::Batch(batch) => write!(f, "batch {}", batch.header().height),
             Message::Closed(proof) => write!(f, "closed at {}", proof.header().height),
