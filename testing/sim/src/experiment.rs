@@ -224,6 +224,7 @@ impl Experiment {
         let starts_ms = (measured.start..=last_start_ms).step_by(500);
         let periods = starts_ms.map(|at_ms| sent_in(at_ms..measured.end.min(at_ms + PROMISE_MS)));
         let all = outcome.answers.iter().chain(&outcome.flood_answers);
+        let ever_confirmed = all.clone().filter_map(confirmed_ms).count().max(1) as f64;
         let confirmed = all.filter_map(confirmed_ms).filter(|at_ms| measured.contains(at_ms));
         let views = outcome.views.iter().filter(|(_, it)| measured.contains(&it.at_ms));
         Figures {
@@ -234,6 +235,9 @@ impl Experiment {
                 / (measured.end - measured.start).max(1),
             views: views.map(|(view, it)| (*view, it.at_ms - WARM_UP_MS, it.is_after_tc)).collect(),
             deposed: outcome.deposed.len(),
+            checked: outcome.work.signatures as f64 / ever_confirmed,
+            group: outcome.work.signatures * self.scale / outcome.work.checks.max(1),
+            served: outcome.work.served as f64 / ever_confirmed,
         }
     }
 }
@@ -323,15 +327,23 @@ pub struct Figures {
     pub views: Vec<(View, u64, bool)>,
     /// How many healthy leaders lost their views by a TC.
     pub deposed: usize,
+    /// The signatures that all members checked, for each confirmed transaction. Admission is left out.
+    pub checked: f64,
+    /// How many of them were checked together, on average.
+    pub group: u64,
+    /// The transactions that they served on request, for each confirmed one.
+    pub served: f64,
 }
 
 impl fmt::Display for Figures {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { clients, worst, flood, confirmed_per_second, views, deposed } = self;
+        let Self { clients, worst, flood, confirmed_per_second, views, deposed, .. } = self;
         write!(f, "{clients} | worst 5 s {}/{}", worst.p50_ms, worst.p99_ms)?;
         if let Some(flood) = flood {
             write!(f, " | flood {flood}")?;
         }
+        let Self { checked, group, served, .. } = self;
+        write!(f, " | checked {checked:.1} times in groups of {group}, served {served:.2} times")?;
         write!(f, " | {confirmed_per_second} a second | {deposed} deposed | views")?;
         views.iter().try_for_each(|(view, at_ms, is_after_tc)| {
             write!(f, " {view}@{at_ms}{}", if *is_after_tc { "(TC)" } else { "" })

@@ -139,7 +139,7 @@ impl Table {
         let [p50, p99, most] = percentiles(answers, self.certificate, [50, 99, 100]);
         let (deposed, blocks) =
             (outcome.deposed.len(), outcome.height.0 * 1_000 / scenario.healed_ms);
-        let Work { steps, syncs, messages, writes, batches } = outcome.work;
+        let Work { steps, syncs, messages, writes, batches, .. } = outcome.work;
         let work = [steps, syncs, messages, writes]
             .map(|count| format!("{:.1}", count as f64 / batches as f64))
             .join(" | ");

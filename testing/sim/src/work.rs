@@ -1,7 +1,7 @@
 //! Counts the work that costs a real member CPU, which takes no time in a simulation.
 
 use larkspur_proof::MemberSet;
-use larkspur_protocol::{Action, Recipient};
+use larkspur_protocol::{Action, Message, Recipient};
 
 /// What the members did in a run, all together.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -16,6 +16,12 @@ pub struct Work {
     pub syncs: u64,
     /// Batches that were given their final certificates.
     pub batches: u64,
+    /// Groups of clients' signatures that were checked.
+    pub checks: u64,
+    /// The signatures in them.
+    pub signatures: u64,
+    /// The transactions in bundles that were served on request.
+    pub served: u64,
 }
 
 impl Work {
@@ -27,6 +33,13 @@ impl Work {
                     let peers = among(linked, *to);
                     written[usize::from(message.is_bulk())].0 |= peers.0;
                     self.messages += peers.len() as u64;
+                    if let Message::FetchedBundle(_, bundle) = message {
+                        self.served += bundle.load().transactions as u64;
+                    }
+                }
+                Action::Check(check) => {
+                    self.checks += 1;
+                    self.signatures += check.transactions() as u64;
                 }
                 Action::Sync(_) => self.syncs += 1,
                 Action::Publish(_) => self.batches += 1,

@@ -82,7 +82,7 @@ pub struct Process {
     pub replica: Replica,
     pub entry: Entry,
     /// When its one core will have finished the checks that it has been given.
-    pub checked_ms: u64,
+    pub checked_us: u64,
     /// When its replica's thread will have finished with the messages of its last step.
     pub busy_until_us: u64,
     pub status: Status,
@@ -266,7 +266,7 @@ impl Host {
             replica,
             holds_until_ms: if entry.is_some() { now_ms + HOLD_MS } else { 0 },
             entry: entry.unwrap_or_else(|| Entry::new(&keyring.fixture.committee)),
-            checked_ms: 0,
+            checked_us: 0,
             busy_until_us: 0,
             mailbox: Vec::new(),
             next_step_ms: u64::MAX,

@@ -186,7 +186,7 @@ impl World<'_> {
         let weakness = |fault| if let Fault::WeakCpu(times) = fault { Some(times) } else { None };
         let signature_us = self.scenario.signature_us
             * self.faults_of(host).filter_map(weakness).max().unwrap_or(1);
-        let verify_ms = check.transactions() as u64 * signature_us / 1_000;
+        let verify_us = check.transactions() as u64 * signature_us;
         let mut is_forged = false;
         let checked = check.run(|transactions| {
             let is_good = transactions.into_iter().all(keys::is_well_signed);
@@ -195,8 +195,8 @@ impl World<'_> {
         });
         self.outcome.coverage.note_if(is_forged && self.hosts[host].is_honest, Path::ForgeryFound);
         let process = self.hosts[host].process.as_mut().expect("it has just stepped");
-        process.checked_ms = process.checked_ms.max(self.now_ms) + verify_ms;
-        let wait_ms = process.checked_ms - self.now_ms + self.work_ms(host, false);
+        process.checked_us = process.checked_us.max(1_000 * self.now_ms) + verify_us;
+        let wait_ms = process.checked_us / 1_000 - self.now_ms + self.work_ms(host, false);
         self.send_event(wait_ms, host, Event::Checked(checked));
     }
 
