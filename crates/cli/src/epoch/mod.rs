@@ -6,17 +6,16 @@ mod show;
 mod sign;
 mod submit;
 
-use std::{fmt, path::PathBuf, time::SystemTime};
+use std::{path::PathBuf, time::SystemTime};
 
 use anyhow::Context;
 use larkspur_client::{Client, Code, Options};
 use larkspur_member::{Config, KeyRing, operator, protocol};
-use larkspur_proof::{Committees, Digest, Height, Plan, codec::Codec};
-use serde::Serialize;
+use larkspur_proof::{Committees, Plan, codec::Codec};
 
 use crate::{
     common::{Advise, CommitteeArg, Exit, Failure, Output, Result, TrustArgs},
-    user::{self, OutArgs},
+    user::{self, Listing, OutArgs},
 };
 
 /// Change the committee's members, keys, addresses, limits or protocol, and follow such changes
@@ -141,49 +140,4 @@ async fn fetch(args: FetchArgs, output: Output) -> Result {
     }
     let listing = Listing::of(&known);
     output.print(&listing, &listing)
-}
-
-/// Every known epoch, from the pinned one.
-#[derive(Serialize)]
-pub struct Listing {
-    epochs: Vec<Row>,
-}
-
-#[derive(Serialize)]
-struct Row {
-    epoch: u64,
-    fingerprint: Digest,
-    members: usize,
-    protocol: Option<u32>,
-    closed_at_height: Option<Height>,
-}
-
-impl Listing {
-    pub fn of(known: &Committees) -> Self {
-        let row = |epoch| {
-            let committee = known.nearest(epoch);
-            Row {
-                epoch,
-                fingerprint: committee.fingerprint(),
-                members: committee.size(),
-                protocol: committee.file().protocol,
-                closed_at_height: known.closings_from(epoch).first().map(|it| it.header().height),
-            }
-        };
-        Self { epochs: (known.pinned().epoch()..=known.newest().epoch()).map(row).collect() }
-    }
-}
-
-impl fmt::Display for Listing {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.epochs.iter().try_for_each(
-            |Row { epoch, fingerprint, members, closed_at_height, .. }| {
-                write!(f, "epoch {epoch}: committee {fingerprint} of {members} members, ")?;
-                match closed_at_height {
-                    Some(height) => writeln!(f, "closed by batch {height}"),
-                    None => write!(f, "the newest known"),
-                }
-            },
-        )
-    }
 }

@@ -10,8 +10,7 @@ use tokio::sync::OnceCell;
 
 use crate::{
     common::{Advise, Exit, Failure, Output, Result, Stderr, TrustArgs},
-    epoch::Listing,
-    user::{self, Accusation, Document, Summary},
+    user::{self, Accusation, Document, Listing, Summary},
 };
 
 /// Verify pre-confirmations, settlement proofs, receipts, evidence or closing proofs, offline

@@ -10,6 +10,7 @@ use super::Result;
 /// Where results go: to stdout, for people or as JSON. Logs, progress and errors go to stderr.
 #[derive(Clone, Copy)]
 pub struct Output {
+    /// Whether `--json` was given.
     pub json: bool,
 }
 

@@ -102,6 +102,7 @@ fn write_named(folder: &Path, id: &TxId, extension: &str, bytes: &[u8]) -> anyho
     Ok(path)
 }
 
+/// Reads a file that the user has named.
 pub fn read(path: &Path) -> Result<Vec<u8>> {
     small_file::read(path)
         .with_context(|| format!("cannot read {}", path.display()))

@@ -48,6 +48,7 @@ pub struct TrustArgs {
     #[arg(long, value_name = "FILE", env = "LARKSPUR_CLOSING_PROOFS")]
     closing_proofs: Option<PathBuf>,
     #[command(flatten)]
+    #[expect(missing_docs, reason = "it would become a heading in the help")]
     pub node: NodeArg,
 }
 

@@ -49,6 +49,7 @@ pub fn reserve_descriptors(max_connections: usize) -> Result {
     Ok(())
 }
 
+/// Listens at `address`, or advises another port.
 pub async fn bind(address: SocketAddr) -> Result<TcpListener> {
     let bound = TcpListener::bind(address).await;
     bound.with_context(|| format!("cannot listen on {address}")).advise("choose another port")

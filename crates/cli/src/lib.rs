@@ -1,46 +1,29 @@
-//! The `larkspur` binary. Each command is one file here; what they share is in `common`.
+//! The `larkspur` binary's arguments, and its commands that need a member or the harness. Each is one
+//! file here. The other commands, and what all share, are in `crates/commands`.
+//!
+//! This is a library because Cargo starts on one as soon as the interfaces of its dependencies are
+//! known. A binary waits for all their machine code.
 
-mod archive;
 mod bench;
 mod check;
-mod common;
 mod completions;
 mod demo;
 mod dev;
 mod epoch;
-mod ethereum;
-mod evidence;
-mod fate;
-mod follow;
-mod follower;
-mod force;
 mod host;
 mod init;
-mod ledger;
 mod load;
 mod member;
-mod receipt;
 mod run_args;
-mod sender_key;
-mod settle;
 mod setup;
-mod status;
-mod submit;
-mod token;
 mod trial;
-mod upgrade;
-mod user;
-mod verify;
-mod watch;
 
 use std::{net::SocketAddr, process::ExitCode};
 
 use clap::{Parser, Subcommand};
+use larkspur_commands::{OperatorCommand, UserCommand, common, user};
 
 use crate::common::{Exit, LogFormat, Output, Result, Stderr};
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Larkspur's Byzantine fault-tolerant sequencer: a signed transaction in, a verified pre-confirmation out.
 #[derive(Parser)]
@@ -66,28 +49,15 @@ struct Cli {
 #[derive(Subcommand)]
 enum Command {
     // For merchants and market makers.
-    Submit(submit::Args),
-    Verify(verify::Args),
-    Upgrade(upgrade::Args),
-    Settle(settle::Args),
-    Receipt(receipt::Args),
-    Status(status::Args),
-    Fate(fate::Args),
-    Follow(follow::Args),
-    Force(force::Args),
-    Evidence(evidence::Args),
+    #[command(flatten)]
+    User(UserCommand),
     Epoch(epoch::Args),
-    SenderKey(sender_key::Args),
     Completions(completions::Args),
     // For operators.
     Setup(setup::Args),
-    Token(token::Args),
     Member(member::Args),
-    Ledger(ledger::Args),
-    Follower(follower::Args),
-    Archive(archive::Args),
-    Watch(watch::Args),
-    Ethereum(ethereum::Args),
+    #[command(flatten)]
+    Operator(OperatorCommand),
     // For trying and testing.
     Demo(demo::Args),
     Dev(dev::Args),
@@ -98,15 +68,17 @@ enum Command {
     Check(check::Args),
 }
 
-fn main() -> ExitCode {
+/// Runs the command that the process's arguments name.
+pub fn main() -> ExitCode {
     let cli = Cli::parse();
     if !cli.name_servers.is_empty() {
         larkspur_api::dial::set_name_servers(cli.name_servers);
     }
     let (prepared, stderr) = match cli.command {
-        Command::Member(_) | Command::Ledger(_) | Command::Follower(_) | Command::Watch(_) => {
-            (common::survive_hangups(), Stderr::queued())
-        }
+        Command::Member(_)
+        | Command::Operator(
+            OperatorCommand::Ledger(_) | OperatorCommand::Follower(_) | OperatorCommand::Watch(_),
+        ) => (common::survive_hangups(), Stderr::queued()),
         _ => (Ok(()), Stderr::Direct),
     };
     let output = Output { json: cli.json };
@@ -118,28 +90,13 @@ fn main() -> ExitCode {
 fn run(command: Command, output: Output) -> Result {
     match command {
         // For merchants and market makers.
-        Command::Submit(args) => submit::run(args, output),
-        Command::Verify(args) => verify::run(args, output),
-        Command::Upgrade(args) => upgrade::run(args, output),
-        Command::Settle(args) => settle::run(args, output),
-        Command::Receipt(args) => receipt::run(args, output),
-        Command::Status(args) => status::run(args, output),
-        Command::Fate(args) => fate::run(args, output),
-        Command::Follow(args) => follow::run(args, output),
-        Command::Force(args) => force::run(args, output),
-        Command::Evidence(args) => evidence::run(args, output),
+        Command::User(command) => command.run(output),
         Command::Epoch(args) => epoch::run(args, output),
-        Command::SenderKey(args) => sender_key::run(args, output),
         Command::Completions(args) => completions::run(args),
         // For operators.
         Command::Setup(args) => setup::run(args, output),
-        Command::Token(args) => token::run(args, output),
         Command::Member(args) => member::run(args),
-        Command::Follower(args) => follower::run(args, output),
-        Command::Archive(args) => archive::run(args, output),
-        Command::Watch(args) => watch::run(args, output),
-        Command::Ethereum(args) => ethereum::run(args, output),
-        Command::Ledger(args) => ledger::run(args, output),
+        Command::Operator(command) => command.run(output),
         // For trying and testing.
         Command::Demo(args) => demo::run(args, output),
         Command::Dev(args) => dev::run(args, output),

@@ -15,7 +15,9 @@ use super::{Advise, Result};
 /// Lines that may wait for a node's stderr. More are dropped.
 const WAITING_LINES: usize = 8_192;
 
+/// How log lines are written.
 #[derive(Clone, Copy, clap::ValueEnum)]
+#[expect(missing_docs, reason = "a comment on a value would lengthen the help of every command")]
 pub enum LogFormat {
     Text,
     Json,
@@ -26,10 +28,16 @@ pub enum Stderr {
     /// A command waits for whoever reads its output.
     Direct,
     /// A node never does: a thread of its own writes. Dropping this gives that a second to finish.
-    Queued { queue: NonBlocking, _flush: WorkerGuard },
+    Queued {
+        /// The lines that wait.
+        queue: NonBlocking,
+        /// Flushes them when it is dropped.
+        _flush: WorkerGuard,
+    },
 }
 
 impl Stderr {
+    /// Starts the thread that writes.
     pub fn queued() -> Self {
         let builder = NonBlockingBuilder::default().thread_name("logs");
         let dropped = Arc::<OnceLock<_>>::default();

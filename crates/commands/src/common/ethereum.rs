@@ -9,8 +9,10 @@ use larkspur_proof::Committee;
 
 use super::{Advise, Result};
 
+/// Advice for a command that needs an Ethereum node and was given none.
 pub const NAME_A_NODE: &str = "pass --ethereum-url with a node that you trust";
 
+/// The flag that names an Ethereum node.
 #[derive(clap::Args)]
 pub struct NodeArg {
     /// On a network that settles on Ethereum: a JSON-RPC node that you trust to say what is final
@@ -35,6 +37,7 @@ impl NodeArg {
     }
 }
 
+/// The network's contract, through the node at `url`.
 pub fn open_node(url: &str, committee: &Arc<Committee>) -> Result<Ethereum> {
     match Ethereum::new(url, committee.clone()) {
         Err(error @ Error::Mismatch(_)) => Err(error).advise("do not use this committee file"),
@@ -47,6 +50,7 @@ pub fn for_client(node: Option<Ethereum>) -> Option<Arc<dyn EthereumNode>> {
     Some(Arc::new(node?))
 }
 
+/// The flags that name the account that pays for gas.
 #[derive(clap::Args)]
 pub struct AccountArgs {
     /// On Ethereum: the key of the account that pays for gas, from `larkspur ethereum key`
@@ -59,6 +63,7 @@ pub struct AccountArgs {
 }
 
 impl AccountArgs {
+    /// Lets `node` send transactions from this account.
     pub fn pay_for(&self, node: Ethereum) -> Result<Ethereum> {
         let advice = "make a key with `larkspur ethereum key FILE`, send its account some ether, and \
                       pass --ethereum-key FILE";

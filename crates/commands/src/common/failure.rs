@@ -9,6 +9,7 @@ pub type Result<T = ()> = std::result::Result<T, Failure>;
 
 /// Why a command did not succeed. Scripts rely on these numbers; 2 is the argument parser's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[expect(missing_docs, reason = "`HELP` describes each")]
 pub enum Exit {
     Failed = 1,
     Invalid = 3,
@@ -19,6 +20,7 @@ pub enum Exit {
 }
 
 impl Exit {
+    /// The end of `--help`.
     pub const HELP: &str = "\
 Exit codes:
   0  success

@@ -2,6 +2,7 @@
 
 mod accusation;
 mod document;
+mod epochs;
 mod fate;
 mod files;
 mod payload;
@@ -15,11 +16,11 @@ use larkspur_client::{Certificates, Client, Code, Contradiction, Error, Options}
 use larkspur_proof::codec::Codec;
 use larkspur_store::small_file::{self, Writing};
 
-pub use self::{
+pub(crate) use self::{
     accusation::Accusation,
     document::{Document, read_unwrapped},
     fate::{Held, dead},
-    files::{OutArgs, kind_of, read, transaction_in},
+    files::{kind_of, transaction_in},
     promise::Promise,
     proofs::{
         Summary, committees_for, decode_proof, invalid, learn, learn_epoch_of, learn_file,
@@ -28,9 +29,13 @@ pub use self::{
     receipt::{Receipt, Settlement},
     signing::{TransactionArgs, predecessor, require_network},
 };
+pub use self::{
+    epochs::Listing,
+    files::{OutArgs, read},
+};
 use crate::common::{Advise, Exit, Failure, NAME_A_NODE, Result, TrustArgs, for_client};
 
-pub const NOBODY_ANSWERS: &str =
+pub(crate) const NOBODY_ANSWERS: &str =
     "see who is up with `larkspur status`, or start a local committee with `larkspur dev`";
 const AFTER_A_FORK: &str = "accept no more pre-confirmations, and tell the operators";
 
@@ -120,7 +125,7 @@ fn keep_files(files: Vec<(&str, Vec<u8>)>) -> anyhow::Result<Vec<String>> {
 }
 
 /// A payload for people: quoted and escaped if it is text, and never longer than a line.
-pub fn preview(payload: &[u8]) -> String {
+pub(crate) fn preview(payload: &[u8]) -> String {
     const SHOWN: usize = 60;
     match str::from_utf8(payload) {
         Ok(text) if text.chars().count() <= SHOWN => format!("{text:?}"),
