@@ -181,10 +181,10 @@ impl Client {
     /// one gives [`Contradiction::Refuted`], with evidence, at the latest once the ledger has
     /// settled a batch with its log time or a later one.
     pub async fn check(&self, preconfirmation: &Preconfirmation) -> Result<Inclusion, Error> {
-        let certified = self.verify(preconfirmation.clone()).await?;
+        let certified = self.verify_or_refute(preconfirmation).await?;
         // Asked first, so that the look-ups see at least what this round settled.
         let round = self.ledger_status().await?.final_round;
-        let (mut inclusion, mut rival) = (None, None);
+        let (mut inclusion, mut rival, mut of_another_epoch) = (None, None, None);
         for key in [Key::Position(certified.position()), Key::Id(certified.id)] {
             let found = match self.ledger_inclusion(key).await {
                 Err(error) if error.code() == Some(Code::Void) => None,
@@ -196,8 +196,11 @@ impl Client {
             };
             match found {
                 Some(ledger) if !ledger.agrees_with(&certified) => {
-                    if let Some(claim) = self.claim_of(&ledger).await? {
-                        self.refute(&certified, claim).await?;
+                    match self.claim_of(&ledger).await? {
+                        Some(claim) if epoch_of(&claim) == certified.header().epoch => {
+                            self.refute(&certified, claim).await?;
+                        }
+                        claim => of_another_epoch = claim.or(of_another_epoch),
                     }
                     rival = Some(ledger);
                 }
@@ -212,6 +215,10 @@ impl Client {
             let settled = self.settled_header(header.height.min(round.settled_height)).await?;
             self.refute(&certified, settled.into()).await?;
         }
+        // It comes last, as only a rival of the same epoch names anyone.
+        if let Some(claim) = of_another_epoch {
+            self.refute(&certified, claim).await?;
+        }
         match rival {
             Some(ledger) => {
                 Err(Contradiction::Displaced { certified, ledger: ledger.into() }.into())
@@ -220,10 +227,29 @@ impl Client {
         }
     }
 
-    /// Fails with the evidence if a verified claim conflicts with a verified
-    /// pre-confirmation.
+    /// [`Self::verify`], but with the evidence if its own epoch's closing header rules it out.
+    async fn verify_or_refute(&self, held: &Preconfirmation) -> Result<Preconfirmation, Error> {
+        let verified = self.verify(held.clone()).await;
+        if matches!(verified, Err(Error::FalseProof(larkspur_proof::Error::OutsideEpoch { .. })))
+            && let claim = Claim::from(held.clone())
+            && let Some(closing) = self.closing_against(&claim)
+            && claim.verify(&self.network.certificates.nearest(held.header())).is_ok()
+        {
+            self.refute(held, closing).await?;
+        }
+        verified
+    }
+
+    fn closing_against(&self, claim: &Claim) -> Option<Claim> {
+        self.network.certificates.read(|known| known.closing_against(claim))
+    }
+
+    /// Fails with the evidence if a verified claim conflicts with a verified pre-confirmation.
+    /// A rival of another epoch has other signers, so the closing header takes its place if it can.
     async fn refute(&self, certified: &Preconfirmation, rival: Claim) -> Result<(), Error> {
         let held = Claim::from(certified.clone());
+        let closing = self.closing_against(&held).filter(|_| epoch_of(&rival) != epoch_of(&held));
+        let rival = closing.unwrap_or(rival);
         let Some(conflict) = held.conflict_with(&rival) else { return Ok(()) };
         let committee = &self.network.certificates.nearest(certified.header());
         let evidence = Evidence::new(held, rival);
@@ -234,7 +260,7 @@ impl Client {
                 Vec::from_iter(roster.members.iter().flat_map(|it| Source::member(&it.url)));
             evidence = Source::name_culprits(&members, evidence, committee).await;
         }
-        // Claims of two epochs conflict just the same, but make no evidence that verifies.
+        // Positions in two epochs conflict just the same, but one committee cannot verify both.
         let conflict = evidence.verify(committee).map_or(conflict, |verdict| verdict.conflict);
         Err(Contradiction::Refuted { conflict, evidence: evidence.into() }.into())
     }
@@ -243,7 +269,7 @@ impl Client {
     /// ledger. That usually exists a few tens of milliseconds after the early one. Like the other
     /// waits, this has no deadline of its own.
     pub async fn upgrade(&self, early: &Preconfirmation) -> Result<Preconfirmation, Error> {
-        let early = self.verify(early.clone()).await?;
+        let early = self.verify_or_refute(early).await?;
         let mut pause = FIRST_UPGRADE_PAUSE;
         while early.kind() == CertificateKind::Early {
             let found = match self.lookup(Key::Position(early.position())).await {
@@ -384,6 +410,10 @@ pub(crate) fn from_log(bytes: Bytes) -> Result<Preconfirmation, larkspur_proof::
     (claimed.kind() == CertificateKind::Final)
         .then_some(claimed)
         .ok_or(larkspur_proof::Error::NotFinal)
+}
+
+fn epoch_of(claim: &Claim) -> u64 {
+    claim.certified.header().epoch
 }
 
 fn settled(inclusion: Inclusion) -> Option<SettlementProof> {

@@ -17,8 +17,8 @@ from unittest.mock import AsyncMock
 import grpc
 import pytest
 from py_arkworks_bls12381 import G1Point, Scalar
-from test_byzantine import confirms, feeds, finds, looks_up, refuses
-from test_epochs import EPOCHS, epoch_vector
+from test_byzantine import answers, confirms, feeds, finds, looks_up, refuses
+from test_epochs import EPOCH_VERIFIERS, EPOCHS, epoch_vector
 
 from larkspur import (
     Client,
@@ -200,6 +200,34 @@ async def test_the_ledgers_closing_proof_stops_a_client_that_another_has_led_awa
             assert client.verifier.evidence(caught.value.files[0]).culprits == (0, 1, 2)
         with pytest.raises(SafetyViolation):
             await client.submit(world.proof.transaction)
+
+
+@pytest.mark.parametrize("name", ["a closing header's child in its epoch", "the same, early"])
+@pytest.mark.parametrize("in_bulk", [False, True])
+async def test_a_false_preconfirmation_above_a_closing_header_names_the_signers_of_both(
+    name: str, in_bulk: bool
+) -> None:
+    server = grpc.aio.server()
+    world = story([f"http://127.0.0.1:{server.add_insecure_port('127.0.0.1:0')}"] * 4)
+    settled = epoch_vector("settlement_proofs", "of the third epoch")
+    final = EPOCH_VERIFIERS["1_to_3"].settlement_proof(settled).round
+    headers = {height: batch[:DATA] for height, batch in world.batches.items()}
+    ledger = answers("Status", ledger_pb2.LedgerStatus(final_round=final.encoded)) | feeds(headers)
+    paths = ledger_pb2.SettleResponse(final_round=final.encoded, header_paths=[b"\0"])
+    ledger |= looks_up("not_found") | answers("Settle", paths)
+    for service, methods in {"Ledger": ledger, "Epochs": gives(world.closings)}.items():
+        handler = grpc.method_handlers_generic_handler(f"larkspur.v1.{service}", methods)
+        server.add_generic_rpc_handlers([handler])
+    await server.start()
+    first = Verifier(world.pinned)
+    held = first.preconfirmation(epoch_vector("preconfirmations", name))
+    async with AsyncExitStack() as stack:
+        stack.push_async_callback(server.stop, None)
+        client = Client(world.pinned)
+        stack.push_async_exit(client)
+        with pytest.raises(SafetyViolation) as caught:
+            await (client.settle([held]) if in_bulk else client.wait_settled(held))
+    assert len(first.evidence(caught.value.files[0]).culprits) > first.committee.max_faulty
 
 
 async def test_a_false_ledgers_answer_does_not_keep_a_client_from_the_true_one(

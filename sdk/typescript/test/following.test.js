@@ -19,6 +19,8 @@ import {
 } from "@larkspur/sdk";
 
 import { Epochs } from "../dist/epochs.js";
+import { decodeFile } from "../dist/proof/codec.js";
+import { readFinalRound } from "../dist/proof/settlement.js";
 import { within } from "../dist/time.js";
 import { story } from "./epoch-story.js";
 import { epochVector } from "./epoch-vectors.js";
@@ -85,6 +87,34 @@ for (const [source, knows] of Object.entries({
     assert.ok(calls.includes(3));
     const streamed = await new Client(pinned).stream(new Sender()).submit(proof.transaction);
     assert.deepEqual(streamed.preconfirmation, proof);
+  });
+}
+
+for (const name of ["a closing header's child in its epoch", "the same, early"]) {
+  test(`a false pre-confirmation above a closing header names its signers: ${name}`, async (t) => {
+    const settled = epochVector("settlement_proofs", "of the third epoch");
+    const finalRound = decodeFile("LKSP", settled, (reader) => {
+      readFinalRound(reader);
+      return [reader.since(5), reader.take(reader.left)][0];
+    });
+    const { urls } = await serve(t, (response, url) => {
+      const body = {
+        "/v1/epochs": { closing_proofs: base64(Buffer.concat(world.closings)) },
+        "/v1/settlements": { final_round: base64(finalRound), header_paths: [base64([0])] },
+        "/v1/status": { settled: { final_round: base64(finalRound) } },
+      }[url.pathname];
+      if (url.pathname === "/v1/feed") return confirmsOrFeeds(8)(response, url, world);
+      return (body ? answers(body) : refuses("not_found"))(response);
+    });
+    const world = story(urls[0], (_, seat) => `${urls[0]}/${seat}`);
+    const held = verifyPreconfirmation(world.pinned, epochVector("preconfirmations", name));
+    const ledger = new Ledger(world.pinned, urls[0]);
+    for (const call of [() => ledger.waitHonoured(held), () => ledger.settle([held])]) {
+      const error = await call().then(assert.fail, (error) => error);
+      assert.ok(error instanceof SafetyViolation, error);
+      const { culprits } = verifyEvidence(world.pinned, error.evidence);
+      assert.ok(culprits.length > world.pinned.maxFaulty);
+    }
   });
 }
 

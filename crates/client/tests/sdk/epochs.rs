@@ -48,6 +48,7 @@ struct Epoch {
 struct Network {
     chain: Arc<Chain>,
     epochs: Vec<Epoch>,
+    ledger: Ledger,
     members_know: Known,
     ledger_knows: Known,
 }
@@ -82,8 +83,9 @@ impl Network {
         fixture.committee = Arc::new(larkspur_proof::Committee::new(file).unwrap());
         let known = || Arc::new(Mutex::new(Committees::from(fixture.committee.clone())));
         let (chain, members_know, ledger_knows) = (Chain::new(&fixture), known(), known());
-        serve(at_ledger, Routes::new(LedgerServer::new(Ledger::new(&fixture))), &ledger_knows);
-        let mut network = Self { chain, epochs: Vec::new(), members_know, ledger_knows };
+        let ledger = Ledger::new(&fixture);
+        serve(at_ledger, Routes::new(LedgerServer::new(ledger.clone())), &ledger_knows);
+        let mut network = Self { chain, epochs: Vec::new(), ledger, members_know, ledger_knows };
         network.seat(fixture, listeners, behaviour);
         network
     }
@@ -281,6 +283,32 @@ async fn an_epoch_that_nobody_can_prove_is_refused() {
     let unproved = network.chain.certify(&[network.transaction(0)]).remove(0);
     let error = network.client(Options::default()).check(&unproved).await.unwrap_err();
     assert!(matches!(&error, Error::FalseProof(it) if it.needs_closing_proofs()), "{error}");
+}
+
+#[tokio::test]
+async fn a_false_preconfirmation_above_a_closing_header_names_the_signers_of_both() {
+    let mut network = Network::new(Behaviour::Honest).await;
+    let first = network.epochs[0].fixture.clone();
+    let false_log = Chain::new(&first);
+    false_log.certify(&[]);
+    let held = false_log.certify(&[network.transaction(0)]).remove(0);
+    network.hand_over(4, &[]).await;
+    let closing = ClosingProof::of(&network.ledger.chain.close(&network.epochs[1].fixture));
+    network.ledger_knows.lock().unwrap().learn(&closing.unwrap()).unwrap();
+    network.ledger.chain.certify(&[network.transaction(1), network.transaction(0)]);
+
+    let client = network.client(Options::default());
+    // The first check learns of the closing header, and the others begin with it.
+    let errors = [
+        client.check(&held).await.unwrap_err(),
+        client.check(&held).await.unwrap_err(),
+        client.settle(std::slice::from_ref(&held)).await.unwrap_err(),
+    ];
+    for error in errors {
+        let Error::Contradiction(found) = error else { panic!("{error}") };
+        let Contradiction::Refuted { evidence, .. } = *found else { panic!("{found}") };
+        assert_eq!(evidence.verify(&first.committee).unwrap().culprits.len(), 3);
+    }
 }
 
 #[tokio::test]

@@ -91,8 +91,13 @@ class Committees:
 
     def closing_proof(self, epoch: int) -> bytes | None:
         """That of one epoch, if it is known."""
+        closing = self.closing(epoch)
+        return closing.encoded if closing else None
+
+    def closing(self, epoch: int) -> ClosingProof | None:
+        """The same, decoded."""
         index = epoch - self.pinned.epoch
-        return self._closings[index].encoded if 0 <= index < len(self._closings) else None
+        return self._closings[index] if 0 <= index < len(self._closings) else None
 
     def nearest(self, epoch: int) -> Committee:
         """The committee of `epoch`. If that is not known, the pinned or the newest one."""
