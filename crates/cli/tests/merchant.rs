@@ -263,6 +263,32 @@ fn a_transaction_is_in_a_file_before_any_server_hears_from_the_command() {
     }
 }
 
+#[test]
+fn every_wait_outlasts_a_ledger_that_is_away_at_its_start() {
+    for command in ["status", "receipt", "settle"] {
+        let (shop, server) = (Shop::new(), TcpListener::bind("127.0.0.1:0").unwrap());
+        shop.use_server(&format!("http://{}", server.local_addr().unwrap()));
+        let transaction = shop.fixture.transaction(0, 9);
+        let batch = shop.fixture.log().append(1, vec![transaction.clone()]);
+        let proof = batch.preconfirmation(0).unwrap();
+        shop.write(
+            "a.lkpc",
+            Preconfirmation { transaction: Some(transaction), ..proof }.to_bytes(),
+        );
+        let mut child = shop.command(&format!("{command} a.lkpc --wait")).spawn().unwrap();
+        server.set_nonblocking(true).unwrap();
+        // A command that gives up has asked the ledger once, and each member once or twice.
+        let mut hung_up = 0;
+        while hung_up < 20 {
+            assert_eq!(child.try_wait().unwrap(), None, "{command} gave up");
+            hung_up += std::iter::from_fn(|| server.accept().ok()).count();
+            std::thread::sleep(std::time::Duration::from_millis(10));
+        }
+        child.kill().unwrap();
+        child.wait().unwrap();
+    }
+}
+
 /// The old file may be the only copy of a transaction, and a write can fail or be interrupted.
 #[test]
 fn a_file_is_replaced_whole_or_not_at_all() {

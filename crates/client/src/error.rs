@@ -101,6 +101,11 @@ impl Error {
         if let Self::Refused(refusal) = self { Some(refusal.code) } else { None }
     }
 
+    /// Whether asking again later may bring an answer. Every wait outlasts such errors.
+    pub fn is_transient(&self) -> bool {
+        self.code().is_some_and(|code| !code.retry().is_final() && code != Code::Pruned)
+    }
+
     /// For a valid proof of something other than what was asked.
     pub(crate) const UNRELATED_PROOF: Self = Self::FalseProof(larkspur_proof::Error::Malformed(
         "it proves something other than what was asked",

@@ -309,13 +309,7 @@ pub(crate) async fn poll<T, F: Future<Output = Result<Option<T>, Error>>>(
     loop {
         match ask().await {
             Ok(Some(answer)) => return Ok(answer),
-            Err(error)
-                if error
-                    .code()
-                    .is_none_or(|code| code.retry().is_final() || code == crate::Code::Pruned) =>
-            {
-                return Err(error);
-            }
+            Err(error) if !error.is_transient() => return Err(error),
             Ok(None) | Err(_) => tokio::time::sleep(POLL_EVERY).await,
         }
     }

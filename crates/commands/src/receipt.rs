@@ -106,8 +106,10 @@ impl Args {
             Some(held) => once_caught_up(async || client.check(held).await).await.map(Some),
             None => once_caught_up(async || self.look_up(client, transaction).await).await,
         };
-        if let Some(Inclusion::Settled(proof)) = inclusion.map_err(user::explain)? {
-            return Ok(proof);
+        match inclusion {
+            Ok(Some(Inclusion::Settled(proof))) => return Ok(proof),
+            Err(error) if !(self.wait && error.is_transient()) => return Err(user::explain(error)),
+            Ok(_) | Err(_) => {}
         }
         if !self.wait {
             return Err(Failure::new(Exit::Unknown, anyhow!("the transaction is not settled"))

@@ -66,7 +66,7 @@ pub async fn run(args: Args, output: Output) -> Result {
             }
         }
         match outcome {
-            Err(error) if args.wait && error.code().is_some_and(is_transient) => {}
+            Err(error) if args.wait && error.is_transient() => {}
             outcome => outcome.map_err(user::explain)?,
         }
         let all = files.into_iter().zip(held).zip(proofs);
@@ -83,10 +83,6 @@ pub async fn run(args: Args, output: Output) -> Result {
     let Some(first) = names.first() else { return Ok(()) };
     Err(Failure::new(Exit::Unknown, anyhow!("not settled yet: {}, such as {first}", names.len()))
         .advise("run it again after the ledger's next round, or pass --wait"))
-}
-
-fn is_transient(code: larkspur_api::Code) -> bool {
-    !code.retry().is_final() && code != larkspur_api::Code::Pruned
 }
 
 fn list(paths: Vec<PathBuf>) -> Result<Vec<PathBuf>> {

@@ -3,7 +3,7 @@ mod network;
 use std::{convert::Infallible, path::PathBuf, str::FromStr};
 
 use anyhow::anyhow;
-use larkspur_client::{Code, Fate, Inclusion, Key, Options};
+use larkspur_client::{Fate, Inclusion, Key, Options};
 use larkspur_proof::{Transaction, codec::Codec};
 
 use crate::{
@@ -67,7 +67,7 @@ pub async fn run(args: Args, output: Output) -> Result {
     let look_up = async |key| match once_caught_up(async || client.inclusion(key).await).await {
         Ok(Some(inclusion)) => show(&inclusion),
         Ok(None) => args.wait_for_unknown(output).map(|()| true),
-        Err(error) if args.wait && is_behind(&error) => Ok(true),
+        Err(error) if args.wait && error.is_transient() => Ok(true),
         Err(error) => Err(user::explain(error)),
     };
     let held = match &args.subject {
@@ -94,8 +94,8 @@ pub async fn run(args: Args, output: Output) -> Result {
             Inclusion::Certified(preconfirmation) => {
                 let inclusion =
                     match once_caught_up(async || client.check(&preconfirmation).await).await {
-                        // A follower that is behind has no answer yet. The wait makes the same check.
-                        Err(error) if args.wait && is_behind(&error) => {
+                        // The ledger is away, or a follower is behind. The wait makes the same check.
+                        Err(error) if args.wait && error.is_transient() => {
                             Inclusion::Certified(preconfirmation.clone())
                         }
                         checked => checked.map_err(user::explain)?,
@@ -117,10 +117,6 @@ pub async fn run(args: Args, output: Output) -> Result {
         Fate::Dead(proof) => promise.check_absence(&proof).and(Err(user::dead(&proof))),
         Fate::Unknown => Err(held.unknown()),
     }
-}
-
-fn is_behind(error: &larkspur_client::Error) -> bool {
-    matches!(error.code(), Some(Code::CatchingUp | Code::Stalled))
 }
 
 impl Args {
