@@ -37,12 +37,16 @@ from larkspur import (
 QUOTE_LIFETIME_MS = 10_000
 TICK_S = 0.01
 MAX_QUOTES_AT_ONCE = 200
+TRIM_OUTBOX_EVERY_S = 10.0
 
 
 class MarketMaker:
     def __init__(self, client: Client, outbox: Outbox) -> None:
         self.client = client
         self.outbox = outbox
+        self.of_last_run = outbox.read()
+        # What the outbox must keep: every quote that has neither a confirmation nor a fate.
+        self.unresolved = {quote.id: quote for quote in self.of_last_run}
         self.key = SenderKey.generate()
         self.stream = client.stream(self.key, lifetime_ms=QUOTE_LIFETIME_MS)
         self.price = 10_000
@@ -57,21 +61,28 @@ class MarketMaker:
         self.followed_to = Position(0, 0)
 
     async def recover(self) -> None:
-        """Learns what became of an interrupted run's quotes. Any of them may have been executed."""
-        if quotes := self.outbox.read():
-            await self.report_fates("the last run's quotes", quotes)
-        self.outbox.clear()
+        """Learns what became of an interrupted run's quotes. Any of them may have been executed.
+
+        That takes up to two rounds, so it runs beside the trading.
+        """
+        if self.of_last_run:
+            await self.report_fates("the last run's quotes", self.of_last_run)
 
     async def quote(self, rate: int, count: int) -> None:
         """Sends quotes on schedule, without waiting for answers, until the stream breaks."""
         start, sent, futures = time.monotonic(), 0, []
+        trimmed_at = start
         while sent < count and not self.stream.is_broken:
+            if time.monotonic() - trimmed_at > TRIM_OUTBOX_EVERY_S:
+                await asyncio.to_thread(self.outbox.keep_only, list(self.unresolved.values()))
+                trimmed_at = time.monotonic()
             due = min(int((time.monotonic() - start) * rate), count, sent + MAX_QUOTES_AT_ONCE)
             if due == sent:
                 await asyncio.sleep(TICK_S)
                 continue
             quotes = [self.sign_quote(number) for number in range(sent, due)]
             self.signed.extend(quote.id for quote in quotes)
+            self.unresolved |= {quote.id: quote for quote in quotes}
             await asyncio.to_thread(self.outbox.add, quotes)
             futures.append(asyncio.gather(*[await self.stream.send(quote) for quote in quotes]))
             futures[-1].add_done_callback(partial(self.answered, start + sent / rate))
@@ -92,6 +103,7 @@ class MarketMaker:
                 case Confirmed(preconfirmation=proof):
                     self.outcomes["confirmed"] += 1
                     self.confirmed[proof.id] = proof.position
+                    del self.unresolved[proof.id]
                     if self.last is None or proof.position > self.last.position:
                         self.last = proof
                 case _:
@@ -135,6 +147,8 @@ class MarketMaker:
                     raise
                 print(f"the ledger no longer knows whether {quote.id.hex()} has settled")
         print(f"of {which}, {sum(is_dead)} are dead and {is_dead.count(False)} have settled")
+        for quote in quotes:
+            self.unresolved.pop(quote.id, None)
 
     async def report(self) -> bool:
         kinds = ("confirmed", "refused", "unknown")
@@ -184,8 +198,7 @@ async def main() -> bool:
     )
     async with Client(committee, options) as client:
         maker = MarketMaker(client, outbox)
-        await maker.recover()
-        await maker.trade(arguments.rate, arguments.seconds)
+        await asyncio.gather(maker.recover(), maker.trade(arguments.rate, arguments.seconds))
         return await maker.report()
 
 

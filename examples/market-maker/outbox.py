@@ -21,14 +21,21 @@ class Outbox:
     def add(self, transactions: Sequence[Transaction]) -> None:
         """Returns once they would survive a power loss. Send them only then."""
         is_new = not self.path.exists()
-        with self.path.open("a") as file:
-            file.writelines(f"{transaction.encoded.hex()}\n" for transaction in transactions)
-            file.flush()
-            os.fsync(file.fileno())
+        _write(self.path, "a", transactions)
         if is_new:
-            directory = os.open(self.path.parent, os.O_RDONLY)
-            os.fsync(directory)
-            os.close(directory)
+            self._sync_directory()
+
+    def keep_only(self, transactions: Sequence[Transaction]) -> None:
+        """Forgets all the others. A crash leaves either the old contents or the new."""
+        draft = Path(f"{self.path}.new")
+        _write(draft, "w", transactions)
+        draft.replace(self.path)
+        self._sync_directory()
+
+    def _sync_directory(self) -> None:
+        directory = os.open(self.path.parent, os.O_RDONLY)
+        os.fsync(directory)
+        os.close(directory)
 
     def read(self) -> list[Transaction]:
         text = self.path.read_text() if self.path.exists() else ""
@@ -38,3 +45,10 @@ class Outbox:
 
     def clear(self) -> None:
         self.path.unlink(missing_ok=True)
+
+
+def _write(path: Path, mode: str, transactions: Sequence[Transaction]) -> None:
+    with path.open(mode) as file:
+        file.writelines(f"{transaction.encoded.hex()}\n" for transaction in transactions)
+        file.flush()
+        os.fsync(file.fileno())

@@ -51,6 +51,28 @@ async def test_a_quote_that_the_ledger_has_pruned_stops_no_start(
     assert "0 are dead and 0 have settled" in said and quote.id.hex() in said
 
 
+@needs_stand_in
+def test_it_quotes_while_the_last_runs_fates_are_open_and_keeps_only_those(
+    dev: Dev, example: dict[str, Any], tmp_path: Path
+) -> None:
+    path = tmp_path / "quotes"
+    expiry_ms = int(time.time() * 1000) + dev.committee.parameters.max_lifetime_ms
+    unsent = SenderKey.generate().sign(dev.committee, b"quote", expiry_ms=expiry_ms)
+    path.write_text(f"{unsent.encoded.hex()}\n")
+    command = [sys.executable, SCRIPT, "--rate=10", "--seconds=600", f"--outbox={path}"]
+    seen: set[str] = set()
+    with subprocess.Popen(command, cwd=dev.dir) as maker:
+        try:
+            give_up_at = time.monotonic() + 60
+            while not seen - (kept := set(path.read_text().split("\n")[:-1])):
+                assert time.monotonic() < give_up_at, "no new quote came and went"
+                seen |= kept
+                time.sleep(0.02)
+        finally:
+            maker.kill()
+    assert unsent.encoded.hex() in kept
+
+
 def test_on_ethereum_it_reports_fates_and_does_not_quote_unless_it_can(tmp_path: Path) -> None:
     anvil = ROOT / "contracts/node_modules/.bin/anvil"
     with run_dev(tmp_path, ["--ledger=ethereum", f"--anvil={anvil}", "--round-seconds=1"]) as dev:
