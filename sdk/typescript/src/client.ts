@@ -1,5 +1,14 @@
 import { openStream } from "#runtime";
 
+import {
+  expect,
+  expectCallOptions,
+  expectDuration,
+  expectPreconfirmation,
+  expectTransaction,
+  expectUrl,
+  expectUrls,
+} from "./arguments.js";
 import { Epochs } from "./epochs.js";
 import { EthereumNode } from "./ethereum.js";
 import { Feed, type FeedEvent, type FollowOptions } from "./feed.js";
@@ -91,6 +100,7 @@ export class Client {
 
   /** It follows changes of committee. Given `Committees`, it adds what it learns to those. */
   constructor(trusted: Trusted, options: ClientOptions = {}) {
+    expectClientOptions(options);
     const committees = (this.committees = Committees.from(trusted));
     const { memberUrls, followerUrls, ledgerUrl } = (this.options = options);
     const epochs = new Epochs(committees, ledgerUrl);
@@ -132,6 +142,8 @@ export class Client {
    * The log may have transactions in another order than they were submitted in: see `stream`.
    */
   async submit(transaction: Transaction, options: CallOptions = {}): Promise<Outcome> {
+    expectTransaction(transaction);
+    expectCallOptions(options);
     if (!this.#slots.tryAcquire()) await this.#slots.acquire(options.signal);
     try {
       const call = (url: string, onSilence: () => void) => this.#send(url, transaction, onSilence);
@@ -145,6 +157,9 @@ export class Client {
 
   /** A new stream, whose transactions keep their order through any failover. */
   stream(sender: Sender, options: StreamOptions = {}): OrderedStream {
+    expect(typeof sender?.sign === "function", "the sender", "a Sender");
+    expectCallOptions(options);
+    expectDuration(options.lifetimeMs, "lifetimeMs");
     this.#epochs.watchLedger();
     this.#epochs.throwIfStopped();
     const { committees } = this;
@@ -175,6 +190,7 @@ export class Client {
    * Throws a `Refusal` if they cannot say, such as `pruned`, `void` or `unreachable`.
    */
   async lookup(key: Key, options: CallOptions = {}): Promise<Preconfirmation | undefined> {
+    expectCallOptions(options);
     const path = pathOf(key);
     const call = (url: string) => this.#request(url, path, key);
     const answer = await this.#ask(call, ["not_found", "pruned"], options);
@@ -188,6 +204,8 @@ export class Client {
    * has one in time: `Ledger.upgrade` then does. Throws `SafetyViolation` if a member has a rival.
    */
   async upgrade(held: Preconfirmation, options: CallOptions = {}): Promise<Preconfirmation> {
+    expectPreconfirmation(held);
+    expectCallOptions(options);
     if (held.certified.kind === "final") return held;
     const call = (url: string) => this.#request(url, pathOf(held.position), held.position);
     const answer = await this.#ask(call, ["pruned"], options);
@@ -195,7 +213,9 @@ export class Client {
     const final = upgraded(held, asFinal(answer.value.certified));
     if (final) return final;
     // Two headers that have one position cannot be on one chain.
-    throw new SafetyViolation(held, findEvidence(held, answer.value)!);
+    const certified = this.committees.rivalIn(held.certified.header.epoch, answer.value.certified);
+    const rival = certified === answer.value.certified ? answer.value : { certified };
+    throw new SafetyViolation(held, findEvidence(held, rival)!);
   }
 
   /**
@@ -203,6 +223,9 @@ export class Client {
    * itself. It throws only a `ForkError`, `SettledElsewhere`, or the refusal `pruned` or `unknown_path`.
    */
   follow(options: FollowOptions = {}): AsyncGenerator<FeedEvent, void> {
+    expectCallOptions(options);
+    expectDuration(options.silenceMs, "silenceMs");
+    expectDuration(options.checkEveryMs, "checkEveryMs");
     this.#epochs.watchLedger();
     const node = EthereumNode.of(this.committees, this.options.ethereumUrl);
     return new Feed(this.#epochs, this.#feedSources, this.#newest, options, node).events();
@@ -285,6 +308,19 @@ export class Client {
       signal,
     });
   }
+}
+
+function expectClientOptions(options: ClientOptions): void {
+  expectCallOptions(options as CallOptions);
+  expectUrls(options.memberUrls, "memberUrls");
+  expectUrls(options.followerUrls, "followerUrls");
+  expectUrl(options.ledgerUrl, "ledgerUrl");
+  expectUrl(options.ethereumUrl, "ethereumUrl");
+  expectDuration(options.hedgeAfterMs, "hedgeAfterMs");
+  const { maxInFlight, certificate, token } = options;
+  expect(typeof (maxInFlight ?? 1) === "number", "maxInFlight", "a number");
+  expect(["early", "final"].includes(certificate ?? "early"), "certificate", '"early" or "final"');
+  expect(["string", "function"].includes(typeof (token ?? "")), "token", "a string or a function");
 }
 
 /** So that clients spread over the members. */

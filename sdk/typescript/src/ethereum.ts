@@ -2,6 +2,7 @@
 
 import { bytesToHex, concatBytes, hexToBytes } from "@noble/hashes/utils.js";
 
+import { expectTransaction } from "./arguments.js";
 import { request } from "#runtime";
 
 import { type Json, readLargeJson } from "./http.js";
@@ -49,8 +50,10 @@ const word = (value: bigint | number) => value.toString(16).padStart(2 * WORD_BY
 /** What a wallet's `eth_sendTransaction` needs to force `transaction`. Add 350,000 to its gas. */
 export function forcingCall(
   trusted: Trusted,
-  { bytes }: Transaction,
+  transaction: Transaction,
 ): { chainId: string; to: string; data: string } {
+  expectTransaction(transaction);
+  const { bytes } = transaction;
   const { contract } = Committees.from(trusted).newest.ledger;
   if (!contract) throw new TypeError("this network has the stand-in ledger: use Ledger.force");
   const padding = "00".repeat(-bytes.length & (WORD_BYTES - 1));

@@ -3,6 +3,7 @@
 import { fromBase64, toBase64 } from "#primitives";
 import { request, requestAndClose } from "#runtime";
 
+import { expect } from "./arguments.js";
 import type { Hex } from "./proof/codec.js";
 import { ensure, ProofError } from "./proof/error.js";
 import { Position } from "./proof/position.js";
@@ -140,6 +141,7 @@ export function binary(body: Json, field: string): Uint8Array {
 /** Where members and the ledger alike look `key` up. */
 export function pathOf(key: Key): string {
   if (key instanceof Position) return `/v1/positions/${key}`;
+  expect(typeof key === "string", "the key", "an id in hexadecimal, or a Position");
   ensure(/^[0-9a-f]{80}$/i.test(key), "malformed", "an id has 80 hex digits");
   return `/v1/transactions/${key}`;
 }

@@ -1,3 +1,12 @@
+import {
+  expect,
+  expectBytes,
+  expectCallOptions,
+  expectPreconfirmation,
+  expectTransaction,
+  expectUrl,
+  expectUrls,
+} from "./arguments.js";
 import { type CallOptions, DEFAULT_TIMEOUT_MS } from "./client.js";
 import { Epochs } from "./epochs.js";
 import { EthereumNode } from "./ethereum.js";
@@ -20,7 +29,7 @@ import { ensure, ProofError } from "./proof/error.js";
 import { type Claim, findEvidence, mayBeAbandoned, verifyEvidence } from "./proof/evidence.js";
 import { asFinal, type CertifiedHeader, type Header } from "./proof/header.js";
 import { type ExpectedPayment, type Paid, roundIn, verifyPayment } from "./proof/payment.js";
-import { type Preconfirmation, upgraded } from "./proof/preconfirmation.js";
+import { type Preconfirmation, upgraded, verifyPreconfirmation } from "./proof/preconfirmation.js";
 import {
   type AbsenceProof,
   claimedRound,
@@ -128,6 +137,9 @@ export class Ledger {
     url?: string,
     { ethereumUrl, isOwnFollower = false, memberUrls }: LedgerOptions = {},
   ) {
+    expectUrl(url, "the ledger's address");
+    expectUrl(ethereumUrl, "ethereumUrl");
+    expectUrls(memberUrls, "memberUrls");
     this.committees = Committees.from(trusted);
     this.#memberUrls = () => memberUrls ?? this.committee.members.map((member) => member.url);
     // It may have moved, and then only the members can say where to.
@@ -150,6 +162,7 @@ export class Ledger {
 
   /** Verifies a `.lksp` or `.lkfp` file. It asks nobody but the Ethereum node, if there is one. */
   async verify(bytes: Uint8Array, options: CallOptions = {}): Promise<LedgerProof> {
+    expectBytes(bytes, "the proof");
     const isForced = new TextDecoder().decode(bytes.subarray(0, 4)) === "LKFP";
     const verify = isForced ? verifyForcedProof : verifySettlementProof;
     const [node, round] = [this.#node, claimedRound(bytes, true)];
@@ -167,6 +180,8 @@ export class Ledger {
     expected: ExpectedPayment,
     options: CallOptions = {},
   ): Promise<Paid> {
+    expectBytes(proof, "the proof");
+    expectCallOptions(options);
     if (!roundIn(proof)) await this.#refreshIfDue(options);
     const paid = await this.verifyOwn(proof, expected, options);
     if (!paid.preconfirmation) return paid;
@@ -217,11 +232,12 @@ export class Ledger {
    * have a wallet send its `forcingCall` instead.
    */
   async force(transaction: Transaction, options: CallOptions = {}): Promise<InclusionStatus> {
+    expectTransaction(transaction);
     if (this.committee.ledger.contract)
       throw new TypeError("on Ethereum, a wallet sends its forcingCall");
-    const answer = await this.#call("inbox_full", options, (url, signal) =>
-      this.#served(transaction.id, url, "/v1/forced", signal, transaction),
-    );
+    const send = (url: string, signal: AbortSignal) =>
+      this.#served(transaction.id, url, "/v1/forced", signal, transaction);
+    const answer = await this.#call("inbox_full", options, send, true);
     if (answer.status === "answered") return answer.value;
     throw answer.refusal;
   }
@@ -233,8 +249,9 @@ export class Ledger {
 
   /** With `node`, a slow follower loses to the contract, which has no settlement proofs. */
   async #lookUp(key: Key, options: CallOptions, node?: EthereumNode, isForFate = false) {
+    const path = pathOf(key);
     const answer = await this.#call("not_found", options, (url, signal) => {
-      const serving = this.#served(key, url, pathOf(key), signal);
+      const serving = this.#served(key, url, path, signal);
       if (!node || typeof key !== "string") return serving;
       return orFromContract(serving, node, key, signal, isForFate);
     });
@@ -260,6 +277,7 @@ export class Ledger {
     preconfirmation: Preconfirmation,
     { signal }: { signal?: AbortSignal } = {},
   ): Promise<InclusionStatus> {
+    expectPreconfirmation(preconfirmation);
     const { id, position, certified } = preconfirmation;
     const { header } = certified;
     for (const options = { signal, timeoutMs: Infinity }; ; await sleep(POLL_MS, signal)) {
@@ -286,8 +304,10 @@ export class Ledger {
     held: readonly Preconfirmation[],
     options: CallOptions = {},
   ): Promise<(LedgerProof | undefined)[]> {
+    expect(Array.isArray(held), "the pre-confirmations", "in an array");
     const byHeight = new Map<bigint, Preconfirmation[]>();
     for (const each of held) {
+      expectPreconfirmation(each);
       const { height } = each.certified.header;
       if (!byHeight.get(height)?.push(each)) byHeight.set(height, [each]);
     }
@@ -333,8 +353,9 @@ export class Ledger {
       const { header } = each.certified;
       if (!round || !rulesOut(round, header)) continue;
       const height = round.settledHeight < header.height ? round.settledHeight : header.height;
-      // Evidence is made of the encoding, so only that may accuse anyone.
-      const certified = await this.#epochs.verifier.preconfirmation(each.bytes);
+      // Evidence is made of the encoding, so only that may accuse anyone. It is verified without the
+      // closing proofs, which may be what it conflicts with.
+      const certified = verifyPreconfirmation(this.committees.nearest(header.epoch), each.bytes);
       await this.#refute(certified, await this.#settledHeader(height, options), options.signal);
     }
   }
@@ -362,8 +383,9 @@ export class Ledger {
     return upgraded(held, settled)!;
   }
 
-  /** Throws `SafetyViolation` if `held` conflicts with `rival`, a settled header that is no higher. */
-  async #refute(held: Preconfirmation, rival: CertifiedHeader, signal?: AbortSignal) {
+  /** Throws `SafetyViolation` if `held` conflicts with `settled`, a header that is no higher. */
+  async #refute(held: Preconfirmation, settled: CertifiedHeader, signal?: AbortSignal) {
+    const rival = this.committees.rivalIn(held.certified.header.epoch, settled);
     const evidence = findEvidence(held, { certified: rival });
     if (!evidence) return;
     const named = mayBeAbandoned(held, rival.header)
@@ -400,6 +422,7 @@ export class Ledger {
     if (typeof transaction === "string") {
       throw new TypeError("fate needs the signed transaction: look an id up with `inclusion`");
     }
+    expectTransaction(transaction);
     try {
       checkSigned(this.committee, transaction);
     } catch (error) {
@@ -629,7 +652,9 @@ export class Ledger {
     alsoFinal: Code | undefined,
     options: CallOptions,
     request: (url: string, signal: AbortSignal) => Promise<T>,
+    isSubmission = false,
   ) {
+    expectCallOptions(options);
     ensure(!this.committee.ledger.contract || !!this.#node, "needs_chain", NEEDS_CHAIN);
     return this.#server.ask<T>({
       call: (url) =>
@@ -640,6 +665,7 @@ export class Ledger {
           return request(url, scope.signal).finally(() => (clearTimeout(timer), scope.close()));
         }),
       isFinal: (refusal) => isFinal(refusal) || [alsoFinal, "pruned"].includes(refusal.code),
+      isSubmission,
       timeoutMs: options.timeoutMs ?? DEFAULT_TIMEOUT_MS,
       signal: options.signal,
     });

@@ -48,7 +48,7 @@ export interface Request<T> {
   call(url: string, onSilence: () => void): Call<T>;
   /** Whether this refusal ends the matter, once an honest member is known to have given it. */
   isFinal(refusal: Refusal): boolean;
-  /** Whether it carries a transaction, so that its copies could fill the client's link. */
+  /** Whether it carries a transaction, which may be taken, and whose copies could fill the link. */
   isSubmission?: boolean;
   timeoutMs: number;
   signal: AbortSignal | undefined;
@@ -236,7 +236,9 @@ class HedgedRequest<T> {
 
   /** A final refusal from too few members may be false, so it is never the answer. */
   #giveUp(): Answer<T> {
-    if (this.#lastRefusal && !this.#mayBeTaken) {
+    // A question changes nothing, so an attempt that is still open casts no doubt on a refusal.
+    const isInDoubt = this.request.isSubmission ? this.#mayBeTaken : this.#doubt !== undefined;
+    if (this.#lastRefusal && !isInDoubt) {
       return { status: "refused", refusal: this.#lastRefusal };
     }
     return { status: "unknown", refusal: this.#doubt ?? noAnswer() };

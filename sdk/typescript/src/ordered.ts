@@ -10,6 +10,7 @@
 
 import { utf8ToBytes } from "@noble/hashes/utils.js";
 
+import { expectTransaction } from "./arguments.js";
 import type { Outcome } from "./client.js";
 import { backoffMs, IN_DOUBT, type Members, NEVER_TAKEN, noAnswer } from "./members.js";
 import type { Committee } from "./proof/committee.js";
@@ -137,6 +138,7 @@ export class OrderedStream {
    * are confirmed. `Client.ready` is the backpressure.
    */
   async submit(transaction: Transaction): Promise<Outcome> {
+    expectTransaction(transaction);
     // It takes its place in the stream now, whenever its slot comes.
     const { slots } = this.#carrier;
     const slot = slots.tryAcquire() ? undefined : slots.acquire();

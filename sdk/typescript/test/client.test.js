@@ -17,7 +17,7 @@ import {
 
 import { Reader } from "../dist/proof/codec.js";
 import { readFinalRound } from "../dist/proof/settlement.js";
-import { answers, base64, inTurn, refuses, serve } from "./fakes.js";
+import { answers, base64, freezes, inTurn, refuses, serve } from "./fakes.js";
 import { committees, vector } from "./vectors.js";
 
 const committee = committees.of_4;
@@ -64,6 +64,18 @@ test("one member's word that it has a position is not passed on", async (t) => {
     const { status, refusal } = await sender.submit(good.transaction, { timeoutMs: 1_000 });
     assert.deepEqual([status, refusal.code], ["unknown", "unreachable"]);
   }
+});
+
+test("a question gives its last refusal though an attempt is open, and forcing does not", async (t) => {
+  const ledger = async () => {
+    const { urls } = await serve(t, inTurn(refuses("catching_up"), freezes));
+    return new Ledger(committee, urls[0]);
+  };
+  const options = { timeoutMs: 3_000 };
+  await Promise.all([
+    assert.rejects((await ledger()).inclusion(good.id, options), { code: "catching_up" }),
+    assert.rejects((await ledger()).force(good.transaction, options), { code: "unreachable" }),
+  ]);
 });
 
 test("a pre-confirmation may be dated five minutes ahead, and no more", () => {

@@ -156,13 +156,9 @@ test("a void slot is not given for a settled payment", async (t) => {
   const { urls } = await serve(t, refuses("not_found"));
   const misled = new Ledger(committee, urls[0], { ethereumUrl });
   assert.equal((await misled.inclusion(later.id))?.stage, "settled_ahead");
-  // A deadline that falls amid an attempt gives `unreachable`, and not the last refusal.
-  let code = "unreachable";
-  for (let calls = 0; calls < 5 && code === "unreachable"; calls++) {
-    const lookUp = misled.inclusion(payment.id, { timeoutMs: 10_000 });
-    ({ code } = await lookUp.then(assert.fail, (refusal) => refusal));
-  }
-  assert.equal(code, "catching_up");
+  await assert.rejects(misled.inclusion(payment.id, { timeoutMs: 10_000 }), {
+    code: "catching_up",
+  });
 });
 
 test("only a ledger-only transaction is found dead without the caller's own follower", async () => {

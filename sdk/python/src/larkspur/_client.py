@@ -9,6 +9,7 @@ from dataclasses import replace
 from functools import partial
 from typing import Any, Self, TypeVar
 
+from ._arguments import expect, expect_key, expect_transaction
 from ._bulk import BulkSubmission
 from ._catch_up import CatchUp
 from ._chain import Batch, CertificateKind, CertifiedHeader, Preconfirmation
@@ -73,6 +74,7 @@ class Client:
     def __init__(self, committee: Committee | Committees, options: Options | None = None) -> None:
         claim_grpc()
         self.options = options = options or Options()
+        expect(options, Options, "options", "an Options")
         self.verifier = Verifier(committee)
         self.committees = self.verifier.committees
         """The pinned committee, and all that has been learnt since."""
@@ -202,8 +204,10 @@ class Client:
 
         It signs with `key`, by default with a minute to live.
         """
+        expect(key, SenderKey, "the key", "a SenderKey")
         if lifetime_ms is None:
             lifetime_ms = default_lifetime_ms(self.committee)
+        expect(lifetime_ms, int, "lifetime_ms", "a whole number")
         if not 0 < lifetime_ms <= self.committee.parameters.max_lifetime_ms:
             raise ValueError("lifetime_ms must be from 1 to the network's max_lifetime_ms")
         return OrderedStream(self._members, key, lifetime_ms, self._admit_to, self._on_end_in)
@@ -232,6 +236,7 @@ class Client:
         A bad one is still sent: members refuse it, or confirm a correctly signed copy.
         """
         for transaction in transactions:
+            expect_transaction(transaction)
             if not transaction.well_signed:
                 with suppress(Invalid):
                     transaction.verify_signed(self.committee)
@@ -263,6 +268,7 @@ class Client:
         None means that more than f members know of none now: ids are forgotten some time after
         their expiry, and then only `inclusion` finds them. Otherwise it raises `Refusal`.
         """
+        expect_key(key)
         while True:
             # What retired members do not know, their successors may.
             asked = self.committee
@@ -306,6 +312,7 @@ class Client:
 
         It comes from a member, or else from the ledger. A false one raises `SafetyViolation`.
         """
+        _expect_preconfirmation(held)
         pause_s = _FIRST_UPGRADE_PAUSE_S
         while held.kind == CertificateKind.EARLY:
             with suppress(Refusal):
@@ -354,6 +361,8 @@ class Client:
         are_keys = all(isinstance(key, bytes) and len(key) == 32 for key in keys)
         if not (are_keys and 0 < len(keys) <= _MAX_SENDERS):
             raise ValueError(f"senders must list 1 to {_MAX_SENDERS} public keys of 32 bytes")
+        if not self.options.follower_urls:
+            raise Refusal("unknown_path", "only followers serve this: set Options.follower_urls")
         verify = partial(self.verifier.excerpt, senders=keys)
         feed = Feed(self._sources, self._newest, self._poll_round, verify, False, start, keys)
         return feed.items()
@@ -369,6 +378,7 @@ class Client:
 
     async def verify(self, data: bytes) -> SettlementProof | ForcedProof:
         """Verifies a `.lksp` or `.lkfp` file. It asks nobody but the Ethereum node, if any."""
+        expect(data, bytes | bytearray, "the proof", "bytes")
         if data.startswith(b"LKFP"):
             digest = await self._digest(decode(data, ForcedProof.read).round)
             return self.verifier.forced_proof(data, digest)
@@ -443,6 +453,7 @@ class Client:
 
         On Ethereum, have a wallet call the contract's `force(bytes)` with `transaction.encoded`.
         """
+        expect_transaction(transaction)
         if self.committee.contract:
             raise TypeError("on Ethereum, force with a wallet or with `larkspur force`")
         request = ledger_pb2.ForceRequest(transaction=transaction.encoded)
@@ -465,6 +476,7 @@ class Client:
 
         On Ethereum, a forced proof that the follower does not give is built from the contract.
         """
+        expect_key(key)
         return await self._inclusion(key, is_for_fate=False)
 
     async def _inclusion(
@@ -557,6 +569,7 @@ class Client:
         """
         if isinstance(what, Preconfirmation):
             return await _poll(lambda: self._honoured(what))
+        expect_key(what)
 
         async def settled() -> SettlementProof | None:
             proof = await self._served_inclusion(what)
@@ -571,6 +584,7 @@ class Client:
         """
         by_height: dict[int, list[int]] = {}
         for number, each in enumerate(held):
+            _expect_preconfirmation(each)
             by_height.setdefault(each.certified.header.height, []).append(number)
         heights, done = sorted(by_height), 0
         proofs: list[SettlementProof | None] = [None] * len(held)
@@ -597,8 +611,10 @@ class Client:
         for each in held:
             if final and final.rules_out(header := each.certified.header):
                 rival = await self._settled_header(min(header.height, final.settled_height))
-                # Evidence is made of the encoding, so only that may accuse anyone.
-                await self._refute(self.verifier.preconfirmation(each.encoded), Claim(rival))
+                # Evidence is made of the encoding, so only that may accuse anyone. It is verified
+                # without the closing proofs, which may be what it conflicts with.
+                verifier = Verifier(self.committees.nearest(header.epoch))
+                await self._refute(verifier.preconfirmation(each.encoded), Claim(rival))
 
     async def _header_paths(self, heights: list[int]) -> tuple[FinalRound, list[Path]] | None:
         """A verified round, and paths that are not. None if the first height is not settled."""
@@ -651,7 +667,13 @@ class Client:
         return None
 
     async def _refute(self, held: Preconfirmation, rival: Claim) -> None:
-        """Raises `SafetyViolation` if the two conflict."""
+        """Raises `SafetyViolation` if the two conflict.
+
+        A rival of a later epoch has other signers, so the closing header takes its place.
+        """
+        epoch = held.certified.header.epoch
+        if rival.certified.header.epoch > epoch and (closing := self.committees.closing(epoch)):
+            rival = Claim(closing.certified)
         evidence = Evidence(Claim.of(held), rival)
         if not evidence.conflict():
             return
@@ -828,6 +850,10 @@ class Client:
             return await self._search.sent_by(wallet, from_ms, until_ms, final)
 
         return await _poll(sent)
+
+
+def _expect_preconfirmation(held: object) -> None:
+    expect(held, Preconfirmation, "what is held", "a Preconfirmation (see Verifier)")
 
 
 def _fate_if_absent(transaction: Transaction, final: FinalRound) -> Fate:

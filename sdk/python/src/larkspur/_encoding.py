@@ -97,7 +97,8 @@ class Reader:
 
 def decode(data: bytes, read: Callable[[Reader], T]) -> T:
     """Reads one value, which must be all of `data`."""
-    reader = Reader(bytes(data))
+    # Unlike `bytes`, this refuses a number, and does not take it for a length.
+    reader = Reader(b"" + data)
     value = read(reader)
     require(reader.left() == 0, "malformed", "bytes are left over")
     return value

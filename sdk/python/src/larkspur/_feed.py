@@ -8,6 +8,7 @@ from typing import Any, Generic, TypeVar
 
 import grpc
 
+from ._arguments import expect
 from ._chain import Batch, CertifiedHeader
 from ._epochs import ClosingProof
 from ._errors import Invalid, Refusal, SafetyViolation
@@ -41,6 +42,7 @@ class Feed(Generic[Item]):
         start: Start,
         senders: Collection[bytes] = (),
     ) -> None:
+        expect(start, Start, "the start", "a height, or a certified header or its bytes")
         self._senders = senders
         self._members = members
         self._newest = newest

@@ -10,6 +10,7 @@ from dataclasses import dataclass, field
 from functools import partial
 from itertools import count
 
+from ._arguments import expect, expect_seconds, expect_urls
 from ._catch_up import CatchUp
 from ._chain import CertificateKind
 from ._committee import Committee
@@ -72,6 +73,24 @@ class Options:
     """On Ethereum: minutes of the log are read from `ledger_url`, to show a transaction dead."""
     root_certificates: bytes | None = None
     """Whom to trust for https, in PEM. By default, gRPC's public roots."""
+
+    def __post_init__(self) -> None:
+        CertificateKind(self.certificate)
+        for name in ("deadline_s", "hedge_after_s", "refuse_after_s", "silence_s"):
+            expect_seconds(getattr(self, name), name)
+        expect(self.max_in_flight, int, "max_in_flight", "a whole number")
+        if self.max_in_flight < 1:
+            raise ValueError("max_in_flight must be at least 1")
+        if not callable(self.token):
+            expect(self.token, str | None, "token", "a string or a function")
+        for member in self.prefer:
+            expect(member, int, "each of prefer", "a member's number")
+        expect(self.member_urls, Mapping, "member_urls", "a mapping from members' numbers to URLs")
+        expect_urls(self.member_urls.values(), "member_urls")
+        expect_urls(self.follower_urls, "follower_urls")
+        for name in ("ledger_url", "ethereum_url"):
+            expect(getattr(self, name), str | None, name, "a URL")
+        expect(self.root_certificates, bytes | None, "root_certificates", "bytes")
 
 
 class Members:

@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from functools import lru_cache
 from typing import TypeVar
 
+from ._arguments import expect
 from ._chain import Batch, CertifiedHeader, ConfirmedHeader, Preconfirmation
 from ._committee import Committee
 from ._encoding import Position, Reader, decode
@@ -45,6 +46,7 @@ class Paid:
 
 def claimed_round(proof: bytes) -> FinalRound | None:
     """The round that a settlement proof or a forced proof rests on, unverified."""
+    expect(proof, bytes | bytearray, "the proof", "bytes")
     if proof.startswith(b"LKSP"):
         return decode(proof, SettlementProof.read).round
     return decode(proof, ForcedProof.read).round if proof.startswith(b"LKFP") else None
@@ -66,6 +68,7 @@ class Verifier:
             certified.verify(committees.nearest(certified.header.epoch))
             return certified
 
+        expect(committee, Committee | Committees, "the committee", "one from Committee.load")
         committees = committee if isinstance(committee, Committees) else Committees(committee)
         self.committees = committees
         """What it trusts. Have that `learn` closing proofs, and this verifies later epochs too."""
@@ -92,6 +95,10 @@ class Verifier:
         in `payload`, or one payment could serve for two orders. The ledger's proofs name only an
         id, so they need the signed `transaction`.
         """
+        # A string equals no bytes, so a true payment would be called another's.
+        expect(proof, bytes | bytearray, "the proof", "bytes")
+        expect(sender, bytes | bytearray | None, "sender", "a public key in bytes, or None")
+        expect(payload, bytes | bytearray | memoryview, "payload", "bytes")
         proved: Preconfirmation | SettlementProof | ForcedProof
         if proof.startswith(b"LKSP"):
             proved = self.settlement_proof(proof, round_digest)
@@ -119,6 +126,7 @@ class Verifier:
         pre-confirmation of some other transaction proves nothing of yours. One that is dated over
         five minutes after `now_ms`, by default this machine's clock, is refused.
         """
+        expect(id, bytes | bytearray | None, "id", "bytes")
         proof = decode(data, Preconfirmation.read)
         header = proof.certified.header
         committee = self._check(proof.certified)

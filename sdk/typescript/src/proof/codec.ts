@@ -22,6 +22,10 @@ export class Reader {
   #at = 0;
 
   constructor(bytes: Uint8Array) {
+    // Anything else would read as no bytes, and so as a false proof.
+    if (!(ArrayBuffer.isView(bytes) || (bytes as unknown) instanceof ArrayBuffer)) {
+      throw new TypeError("what is to be verified must be a Uint8Array");
+    }
     // A copy, so that a caller who reuses its buffer cannot change what was verified.
     this.#bytes = new Uint8Array(bytes);
     this.#view = new DataView(this.#bytes.buffer);

@@ -39,6 +39,9 @@ export class Committees {
     readonly pinned: Committee,
     closingProofs?: Uint8Array,
   ) {
+    if (typeof pinned?.successor !== "function") {
+      throw new TypeError("the committee must be one from `Committee.parse`");
+    }
     this.#committees = [pinned];
     if (closingProofs) this.learn(closingProofs);
   }
@@ -76,6 +79,16 @@ export class Committees {
   closingProof(epoch: bigint): Uint8Array | undefined {
     const proof = this.#closings[Number(epoch - this.pinned.epoch)];
     return proof && encodeClosingProof(proof);
+  }
+
+  /**
+   * The header to hold against a claim of `epoch`. One of a later epoch has other signers, so the
+   * closing header takes its place.
+   * @internal
+   */
+  rivalIn<T extends { header: Header }>(epoch: bigint, rival: T): T | CertifiedHeader {
+    const closing = this.#closings[Number(epoch - this.pinned.epoch)];
+    return closing && rival.header.epoch > epoch ? closing.certified : rival;
   }
 
   /** The two closing proofs of one epoch that stopped it. `findEvidence` makes a file of them. */
