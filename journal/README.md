@@ -201,6 +201,7 @@ These twenty decisions still shape the design. The sections after this one list 
 
 ## Performance
 
+- [2392](2392-where-the-time-goes-before-the-pipeline.md) Where the time goes on 31 and 100 machines, beside the limit and two peers, before the members' coordination was changed.
 - [920](920-what-held-the-memory-under-a-flood-of-copies.md) Under a flood of copies, memory went to certified blocks and to each thread's empty pages.
 - [005](005-how-much-to-coalesce.md) A block every 32 ms balances latency against CPU.
 - [006](006-keep-bbr-off-our-sockets.md) Sockets ask for CUBIC, because BBR added latency.
@@ -897,6 +898,9 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [2372](2372-bug-verify-took-a-file-that-names-another-contract.md) `verify` took a committee file that names another contract.
 - [2390](2390-a-wider-check-of-a-record.md) A wider check of a record, and leads.
 - [2391](2391-bug-a-test-depended-on-where-a-deadline-fell.md) A test depended on where a deadline fell.
+- [2393](2393-more-entries-than-confirmations.md) Not a bug: the log's extra entries under overload were confirmed resubmissions.
+- [2394](2394-bug-evidence-above-a-closing-header.md) Evidence against a pre-confirmation above a closing header did not verify.
+- [2395](2395-bug-wrong-arguments-and-waits.md) One wrong argument stalled other callers, and two waits gave up.
 
 ## The old words
 
