@@ -2,7 +2,7 @@
 
 The main job at full size, beside the limit of its machines, before any change for speed. It decides what we work on first: the machines mostly waited, so the members' coordination changes.
 
-Pairs are p50/p99 in ms. [The summaries of every run](runs/2392.txt) are kept. Each machine ran `larkspur host`, beside a sampler of its processors, links and disk. Each row is one run, of 8 to 30 s, with default traffic and rounds of 2 s.
+Pairs are p50/p99 in ms. [The summaries of every run](2392/runs.txt) are kept. Each machine ran `larkspur host`, beside a sampler of its processors, links and disk. Each row is one run, of 8 to 30 s, with default traffic and rounds of 2 s.
 In all of them every confirmation settled at its position, and no outcome was unknown. **Eight ended with member 9 not ready**, and three of those failed the check of recovery (B14).
 Its host took five of its cores, and it was still catching up. By [our method](../docs/benchmarking.md) those three have no figures to publish, and are here to show the limit.
 
