@@ -75,8 +75,8 @@ pub struct Config {
     /// Memory that the member takes from the system as it starts, rather than when the load comes.
     #[serde(default = "default_warm_memory_mib")]
     pub warm_memory_mib: u16,
-    /// Threads for the protocol and the links to other members. Numbers of threads that are not set
-    /// follow the machine's cores.
+    /// Threads for the links to other members. Numbers of threads that are not set follow the
+    /// machine's cores.
     pub link_threads: Option<NonZero<usize>>,
     /// Addresses that replace those in the committee file, by a member's name, or by its number in
     /// the first file.
@@ -159,7 +159,7 @@ impl Default for Clients {
 pub struct Limits {
     /// Threads that serve connections.
     pub io_threads: Option<NonZero<usize>>,
-    /// Threads that check signatures.
+    /// How many of the pool's threads may check this member's own clients' signatures at once.
     pub checker_threads: Option<NonZero<usize>>,
     /// At this many, the address that has the most connections gives way.
     pub max_connections: NonZero<usize>,

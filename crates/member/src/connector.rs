@@ -16,6 +16,7 @@ use crate::{
     keys::Seat,
     links::{Context, Links, Port, WAITING_MESSAGES},
     metrics::Metrics,
+    pool::Pool,
     tasks::Tasks,
 };
 
@@ -31,6 +32,7 @@ pub struct Connected {
 pub struct Connector {
     pub port: Port,
     pub runtime: Handle,
+    pub pool: Pool,
     pub pinned: Arc<Committee>,
     pub settings: watch::Receiver<Config>,
     pub metrics: Arc<Metrics>,
@@ -71,11 +73,19 @@ impl Connector {
             Some((_, other)) => other.tasks.cancel(),
             None => {}
         }
-        let Self { port, pinned, settings, metrics, .. } = self;
+        let Self { port, pool, pinned, settings, metrics, .. } = self;
         let (input_sender, inputs) = mpsc::channel(WAITING_MESSAGES * (committee.size() + 1));
         let tasks = Tasks::on(&self.runtime);
-        let context =
-            Context { committee, pinned, me: *me, keys, settings, inputs: &input_sender, metrics };
+        let context = Context {
+            committee,
+            pinned,
+            me: *me,
+            keys,
+            settings,
+            inputs: &input_sender,
+            pool,
+            metrics,
+        };
         Connected { links: Links::start(port, &tasks, &context), inputs, input_sender, tasks }
     }
 }

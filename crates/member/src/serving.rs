@@ -55,7 +55,7 @@ impl Server {
                 let batch = read.await.ok().flatten();
                 let bytes = batch.as_ref().map_or(0, |it| it.len()).max(LEAST_SERVED_BYTES);
                 let event = Event::Served(self.peer, bytes);
-                self.inputs.send(Input { event, _room: Some(turn) }).await.ok()?;
+                self.inputs.send(Input::holding(turn, event)).await.ok()?;
                 let Some(batch) = batch else {
                     queue.push(Frame::of(&Message::Lacking(height)));
                     break;

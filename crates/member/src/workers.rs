@@ -1,97 +1,92 @@
-//! The threads that do the replica's work on transactions: deriving batches, indexing their ids, and
+//! Hands the replica's work on transactions to the pool: deriving batches, indexing their ids, and
 //! checking clients' signatures.
 
-use std::{io, sync::Arc, thread::JoinHandle, time::Instant};
+use std::sync::Arc;
 
 use larkspur_proof::Transaction;
 use larkspur_protocol::{Check, Event, Job, JobKind, batch_check};
-use rayon::{ThreadPool, ThreadPoolBuilder, prelude::*};
 use tokio::sync::mpsc;
 
-use crate::{input::Input, metrics::Metrics, sizing::Sizing};
+use crate::{
+    input::Input,
+    metrics::Metrics,
+    pool::{Pool, Work},
+};
 
-/// A check is split only into parts of at least this many signatures, as a smaller batch costs more
-/// for each.
-const LEAST_PART: usize = 1_024;
-/// More threads than a full block has parts would only wake each other.
-const MOST_CHECKERS: usize = 12;
+/// Signatures are checked in groups of up to this many. Larger ones save little.
+const LARGEST_GROUP: usize = 4_096;
+/// A block may be waiting, so a check is spread over idle threads, in groups of at least this many.
+/// Each signature then costs up to a quarter more.
+const SMALLEST_GROUP: usize = 1_024;
 
-/// The replica has one job of each kind under way at most, and a few checks, so nothing here waits
-/// for room.
+/// The replica has one job of each kind under way at most, and a few checks, which bounds the queues.
 pub struct Workers {
-    deriver: mpsc::Sender<Job>,
-    indexer: mpsc::Sender<Job>,
-    /// Only for large checks. Its idle threads spin before they sleep, which small ones cannot repay.
-    checkers: Arc<ThreadPool>,
+    pool: Pool,
     inputs: mpsc::Sender<Input>,
     metrics: Arc<Metrics>,
+    /// Each job holds a clone while it uses the store. Nothing is sent.
+    in_use: mpsc::Sender<()>,
+    unused: mpsc::Receiver<()>,
 }
 
 impl Workers {
-    /// The threads end when this is dropped. The two that are returned use the store until then.
-    pub fn start(
-        inputs: mpsc::Sender<Input>,
-        metrics: Arc<Metrics>,
-    ) -> io::Result<(Self, [JoinHandle<()>; 2])> {
-        let spawn = |name: &'static str| {
-            let (jobs, mut pending) = mpsc::channel::<Job>(1);
-            let (inputs, seconds) = (inputs.clone(), metrics.work_seconds(name));
-            let thread = std::thread::Builder::new().name(name.into()).spawn(move || {
-                while let Some(job) = pending.blocking_recv() {
-                    let began = Instant::now();
-                    let finished = job.run();
-                    seconds.observe(began.elapsed().as_secs_f64());
-                    _ = inputs.blocking_send(Event::Finished(finished).into());
-                }
-            });
-            thread.map(|thread| (jobs, thread))
-        };
-        let ((deriver, first), (indexer, second)) = (spawn("derive")?, spawn("index")?);
-        // A quarter of the cores stay free for votes and links.
-        let threads = (Sizing::cores() * 3).div_ceil(4).min(MOST_CHECKERS);
-        let checkers =
-            ThreadPoolBuilder::new().num_threads(threads).thread_name(|_| "check".into());
-        let checkers = Arc::new(checkers.build().map_err(io::Error::other)?);
-        Ok((Self { deriver, indexer, checkers, inputs, metrics }, [first, second]))
+    pub fn new(pool: Pool, inputs: mpsc::Sender<Input>, metrics: Arc<Metrics>) -> Self {
+        let (in_use, unused) = mpsc::channel(1);
+        Self { pool, inputs, metrics, in_use, unused }
     }
 
     pub fn run(&self, job: Job) {
-        let thread = if job.kind() == JobKind::Derive { &self.deriver } else { &self.indexer };
-        thread.try_send(job).expect("one job of each kind at a time");
+        let work = if job.kind() == JobKind::Derive { Work::Derive } else { Work::Index };
+        let (inputs, in_use) = (self.inputs.clone(), self.in_use.clone());
+        self.pool.spawn(work, move || {
+            _ = inputs.blocking_send(Event::Finished(job.run()).into());
+            drop(in_use);
+        });
     }
 
     pub fn check(&self, check: Check) {
         self.metrics.signatures_checked.inc_by(check.transactions() as u64);
-        let (inputs, checkers) = (self.inputs.clone(), self.checkers.clone());
-        let (began, seconds) = (Instant::now(), self.metrics.work_seconds("check"));
-        tokio::task::spawn_blocking(move || {
+        let (inputs, pool) = (self.inputs.clone(), self.pool.clone());
+        self.pool.spawn(Work::Check, move || {
             let signatures = check.transactions();
-            let checked = check.run(|all| are_well_signed(&checkers, &all));
-            seconds.observe(began.elapsed().as_secs_f64());
+            let checked = check.run(|all| are_well_signed(&pool, &all));
             _ = inputs.blocking_send(Event::Checked(checked).into());
             release_pages(signatures);
         });
+    }
+
+    /// Blocks until no job uses the store.
+    pub fn finish(self) {
+        let Self { in_use, mut unused, .. } = self;
+        drop(in_use);
+        unused.blocking_recv();
     }
 }
 
 /// The allocator keeps an empty page of every size that a thread has used, which is several MiB for
 /// each checker. After a check that is long enough to hide the cost, other threads may have them.
 fn release_pages(signatures: usize) {
-    if signatures >= LEAST_PART {
+    if signatures >= SMALLEST_GROUP {
         mimalloc::collect(false);
     }
 }
 
-fn are_well_signed(checkers: &ThreadPool, all: &[&Transaction]) -> bool {
-    let verify = |part: &[&Transaction]| {
-        let is_good = batch_check::transactions(part.iter().copied(), &mut rand::rng());
-        release_pages(part.len());
-        is_good
-    };
-    match (all.len() / LEAST_PART).min(checkers.current_num_threads()) {
-        0 | 1 => verify(all),
-        parts => checkers.install(|| all.par_chunks(all.len().div_ceil(parts)).all(verify)),
+fn groups(signatures: usize, threads: usize) -> usize {
+    signatures.div_ceil(LARGEST_GROUP).max(threads.min(signatures / SMALLEST_GROUP))
+}
+
+fn are_well_signed(pool: &Pool, all: &[&Transaction]) -> bool {
+    let groups = groups(all.len(), 1 + pool.free_threads(Work::Check));
+    if groups <= 1 {
+        return batch_check::transactions(all.iter().copied(), &mut rand::rng());
     }
+    let groups = all.chunks(all.len().div_ceil(groups));
+    let groups = groups.map(|group| group.iter().copied().cloned().collect()).collect();
+    pool.all(Work::Check, groups, |group: Vec<Transaction>| {
+        let is_good = batch_check::transactions(&group, &mut rand::rng());
+        release_pages(group.len());
+        is_good
+    })
 }
 
 #[cfg(test)]
@@ -107,13 +102,19 @@ mod tests {
         let signature = bytes.windows(64).position(|it| it == good.signature().0).unwrap();
         bytes[signature + 40] ^= 1;
         let bad = Transaction::from_bytes(bytes).unwrap();
-        let checkers = ThreadPoolBuilder::new().num_threads(3).build().unwrap();
-        let all = vec![&good; 3 * LEAST_PART + 1];
-        assert!(are_well_signed(&checkers, &all));
-        for at in [0, LEAST_PART + 1, all.len() - 1] {
+        let pool = crate::pool::tests::pool(4);
+        let all = vec![&good; 2 * LARGEST_GROUP + 2];
+        assert!(are_well_signed(&pool, &all));
+        for at in [0, LARGEST_GROUP + 1, all.len() - 1] {
             let mut all = all.clone();
             all[at] = &bad;
-            assert!(!are_well_signed(&checkers, &all), "at {at}");
+            assert!(!are_well_signed(&pool, &all), "at {at}");
         }
+    }
+
+    #[test]
+    fn groups_are_as_large_as_they_may_be_unless_threads_are_idle() {
+        assert_eq!([1, 2_047, 4_096, 4_097].map(|it| groups(it, 1)), [1, 1, 1, 2]);
+        assert_eq!([1, 2_047, 4_096, 30_000].map(|it| groups(it, 6)), [1, 1, 4, 8]);
     }
 }

@@ -1,12 +1,7 @@
-//! The threads that take turns from admission: they check signatures, look ids up, and hand what
-//! is new to the replica. Every client needs them, so they leave the disk to `resubmissions`.
+//! The checkers that take turns from admission: on the pool's threads they check signatures, look ids
+//! up, and hand what is new to the replica. Every client needs them, so they leave the disk to `resubmissions`.
 
-use std::{
-    io, mem,
-    sync::Arc,
-    thread,
-    time::{Duration, Instant},
-};
+use std::{mem, sync::Arc, time::Duration};
 
 use larkspur_api::Code;
 use larkspur_logserver::Host;
@@ -16,13 +11,17 @@ use larkspur_protocol::{
     admission::{self, TURN_TRANSACTIONS},
     batch_check,
 };
-use tokio::sync::mpsc::{self, error::TrySendError};
+use tokio::{
+    sync::mpsc::{self, error::TrySendError},
+    time::{Instant, sleep_until},
+};
 
 use super::{
     answers::{self, Submission},
     resubmissions,
     shared::Shared,
 };
+use crate::pool::{Pool, Work};
 
 /// Turns begin at least this far apart unless they are full, because signatures are several times
 /// cheaper in a batch. A transaction that finds the checker idle does not wait.
@@ -31,27 +30,38 @@ const TURN_GAP: Duration = Duration::from_millis(2);
 type Replica = mpsc::Sender<Vec<Transaction>>;
 type Slice = admission::Slice<Submission>;
 
-/// Starts a checker, which runs until the intake is closed.
-pub(super) fn spawn(shared: Arc<Shared>, replica: Replica) -> io::Result<thread::JoinHandle<()>> {
-    thread::Builder::new().name("checker".into()).spawn(move || {
-        while let Some((destination, mut slices)) = shared.intake.begin_turn() {
-            let places = slices.iter().map(|it| it.items.len() * it.places_each());
-            let (began, is_full) = (Instant::now(), places.sum::<usize>() >= TURN_TRANSACTIONS);
-            find_forgers(&mut slices);
-            // The honest go first, as finding which signatures are forged takes several times longer.
-            let (mut forgers, honest): (Vec<_>, _) =
-                slices.iter_mut().partition(|it| it.has_forgery);
-            hand_over(&shared, &replica, honest);
-            if !forgers.is_empty() {
-                forgers.iter_mut().for_each(|slice| refuse_forgeries(slice));
-                hand_over(&shared, &replica, forgers);
+/// One checker, which runs until the intake is closed. It keeps its thread while its turns are full.
+pub(super) async fn run(shared: Arc<Shared>, pool: Pool, replica: Replica) {
+    while shared.intake.until_turn().await {
+        let (shared, replica) = (shared.clone(), replica.clone());
+        let turns = pool.run(Work::Admission, move || {
+            loop {
+                let began = Instant::now();
+                if !take_turn(&shared, &replica)? {
+                    return Some(began);
+                }
             }
-            shared.intake.end_turn(destination, &slices);
-            if !is_full {
-                thread::sleep(TURN_GAP.saturating_sub(began.elapsed()));
-            }
+        });
+        if let Some(began) = turns.await {
+            sleep_until(began + TURN_GAP).await;
         }
-    })
+    }
+}
+
+/// Takes a turn if there is one, and says whether it was full.
+fn take_turn(shared: &Arc<Shared>, replica: &Replica) -> Option<bool> {
+    let (destination, mut slices) = shared.intake.begin_turn()?;
+    let places: usize = slices.iter().map(|it| it.items.len() * it.places_each()).sum();
+    find_forgers(&mut slices);
+    // The honest go first, as finding which signatures are forged takes several times longer.
+    let (mut forgers, honest): (Vec<_>, _) = slices.iter_mut().partition(|it| it.has_forgery);
+    hand_over(shared, replica, honest);
+    if !forgers.is_empty() {
+        forgers.iter_mut().for_each(|slice| refuse_forgeries(slice));
+        hand_over(shared, replica, forgers);
+    }
+    shared.intake.end_turn(destination, &slices);
+    Some(places >= TURN_TRANSACTIONS)
 }
 
 /// Marks the slices that have a bad signature. Known forgers are checked apart, so that they cannot

@@ -9,12 +9,12 @@ use std::{
     time::Duration,
 };
 
+use futures::{FutureExt, future::BoxFuture};
 use larkspur_proof::{MemberId, codec::Codec};
 use larkspur_protocol::{Event, Message};
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
     sync::{Semaphore, mpsc},
-    task::{JoinHandle, spawn_blocking},
     time::sleep,
 };
 
@@ -25,7 +25,11 @@ use super::{
     meter::{Meter, Wasteful},
     queue::{Frame, Queue},
 };
-use crate::{input::Input, metrics::Metrics};
+use crate::{
+    input::Input,
+    metrics::Metrics,
+    pool::{Pool, Work},
+};
 
 /// How often a quiet channel shows that it is alive, and after how many misses it counts as dead.
 const HEARTBEAT: Duration = Duration::from_secs(2);
@@ -37,8 +41,10 @@ pub const WAITING_MESSAGES: usize = 128;
 const HEARTBEAT_PAUSE: Duration = Duration::from_millis(1);
 /// After decoding this much, a channel lets the other one have a turn.
 const TURN_BYTES: usize = 64 << 10;
-/// A larger message takes so long to hash that it is decoded on another thread.
-const INLINE_DECODE_BYTES: usize = 512 << 10;
+/// A larger message takes so long to hash that it is decoded in the pool.
+const INLINE_DECODE_BYTES: usize = 16 << 10;
+/// No bundle is longer. A buffer starts with up to this much.
+const BUFFER_BYTES: usize = 512 << 10;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Broken {
@@ -62,19 +68,21 @@ pub enum Broken {
 pub struct Unfinished {
     /// How much has been read. The replica has not seen it, and so has taken no tokens.
     bytes: usize,
-    decoding: Option<JoinHandle<Result<Message, larkspur_proof::Error>>>,
+    decoding: Option<BoxFuture<'static, Result<Message, larkspur_proof::Error>>>,
     /// TLS rules out damage on the way, and the greeting another version. So the peer is to blame.
     is_garbled: bool,
 }
 
 impl Unfinished {
-    async fn decode(&mut self, bytes: Vec<u8>) -> Result<Message, Broken> {
+    async fn decode(&mut self, pool: &Pool, bytes: Vec<u8>) -> Result<Message, Broken> {
         if bytes.len() <= INLINE_DECODE_BYTES {
             return Ok(Message::from_bytes(bytes)?);
         }
-        let decoded = self.decoding.insert(spawn_blocking(|| Message::from_bytes(bytes))).await;
+        let work = if bytes.len() <= BUFFER_BYTES { Work::Decode } else { Work::DecodeBulk };
+        let decoded =
+            self.decoding.insert(pool.run(work, || Message::from_bytes(bytes)).boxed()).await;
         self.decoding = None;
-        Ok(decoded.map_err(io::Error::other)??)
+        Ok(decoded?)
     }
 }
 
@@ -84,6 +92,7 @@ pub struct Link {
     pub queue: Arc<Queue>,
     pub gate: Arc<Gate>,
     pub inputs: mpsc::Sender<Input>,
+    pub pool: Pool,
     pub metrics: Arc<Metrics>,
 }
 
@@ -109,7 +118,7 @@ impl Link {
     /// has at most one frame of each channel being decoded.
     pub async fn account_for(&self, Unfinished { bytes, decoding, mut is_garbled }: Unfinished) {
         if let Some(decoding) = decoding {
-            is_garbled |= matches!(decoding.await, Ok(Err(_)));
+            is_garbled |= decoding.await.is_err();
         }
         if is_garbled {
             _ = self.inputs.send(Event::Garbled(self.peer).into()).await;
@@ -149,7 +158,7 @@ impl Link {
             spoke.store(true, Relaxed);
             self.metrics.sent(frames, buffer.len());
             buffer.clear();
-            buffer.shrink_to(INLINE_DECODE_BYTES);
+            buffer.shrink_to(BUFFER_BYTES);
         }
     }
 
@@ -185,8 +194,8 @@ impl Link {
             };
             read_frame(&mut reader, length, &mut bytes, on_read).await?;
             self.metrics.peer_received_bytes.inc_by(length as u64);
-            let message = frame.decode(bytes).await?;
-            let input = Input { event: Event::Message(self.peer, message), _room: Some(room) };
+            let message = frame.decode(&self.pool, bytes).await?;
+            let input = Input::holding(room, Event::Message(self.peer, message));
             self.inputs
                 .send(input)
                 .await
@@ -224,7 +233,7 @@ async fn read_frame(
 ) -> io::Result<()> {
     while bytes.len() < length {
         if bytes.len() == bytes.capacity() {
-            bytes.reserve_exact(bytes.len().max(INLINE_DECODE_BYTES).min(length - bytes.len()));
+            bytes.reserve_exact(bytes.len().max(BUFFER_BYTES).min(length - bytes.len()));
         }
         let part = (length - bytes.len()).min(Meter::MAX_READ_BYTES);
         match (&mut reader).take(part as u64).read_buf(bytes).await? {

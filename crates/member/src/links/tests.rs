@@ -14,6 +14,10 @@ use tokio::{
 };
 
 use super::{handshake::Hello, *};
+use crate::pool::{
+    Work,
+    tests::{occupy, pool},
+};
 
 const DEADLINE: Duration = Duration::from_secs(30);
 /// The proxy stalls a connection for good once the caller has sent this much on it.
@@ -25,6 +29,7 @@ struct End {
     links: Links,
     _port: Port,
     inputs: mpsc::Receiver<Input>,
+    pool: Pool,
     metrics: Arc<Metrics>,
 }
 
@@ -37,11 +42,20 @@ impl End {
         let settings = &watch::channel(Config { dial, ..Config::new(proxy, proxy, proxy) }).1;
         let (sender, inputs) = mpsc::channel(WAITING_MESSAGES);
         let metrics = &Arc::new(Metrics::new(&mut Registry::default()));
-        let context =
-            Context { committee, pinned: committee, me, keys, settings, inputs: &sender, metrics };
+        let pool = &pool(4);
+        let context = Context {
+            committee,
+            pinned: committee,
+            me,
+            keys,
+            settings,
+            inputs: &sender,
+            pool,
+            metrics,
+        };
         let port = Port::open(listener);
         let links = Links::start(&port, &Tasks::on(&Handle::current()), &context);
-        Self { links, _port: port, inputs, metrics: metrics.clone() }
+        Self { links, _port: port, inputs, pool: pool.clone(), metrics: metrics.clone() }
     }
 
     async fn next(&mut self) -> Input {
@@ -200,7 +214,8 @@ async fn a_peer_is_dialled_often_while_it_may_be_restarting_and_seldom_later() {
     let handshaker = Arc::new(Handshaker::new(Fixture::new(4).committee, &keys));
     let (queue, metrics) = (Arc::new(Queue::new(0)), Metrics::new(&mut Registry::default()));
     let (inputs, gate) = (mpsc::channel(1).0, Arc::default());
-    let link = Link { peer: ANSWERER, queue, gate, inputs, metrics: Arc::new(metrics) };
+    let link =
+        Link { peer: ANSWERER, queue, gate, inputs, pool: pool(1), metrics: Arc::new(metrics) };
     let (began, attempts) = (Instant::now(), std::cell::RefCell::new(Vec::new()));
     let address = || {
         attempts.borrow_mut().push(began.elapsed().as_secs());
@@ -277,24 +292,19 @@ async fn a_frame_that_never_ends_takes_tokens() {
     assert!(matches!(hostile.verdict().await, Event::Discarded(CALLER, bytes) if bytes == 1 << 20));
 }
 
-#[test]
-fn a_peer_that_ends_its_link_while_its_frame_is_decoded_is_still_blamed() {
-    let mut runtime = tokio::runtime::Builder::new_current_thread();
-    runtime.max_blocking_threads(1).enable_all().build().unwrap().block_on(async {
-        let mut hostile = Hostile::new().await;
-        let [control, mut bulk] = hostile.link().await;
-        // This occupies the only thread that could decode the frame.
-        let (release, released) = tokio::sync::oneshot::channel::<()>();
-        tokio::task::spawn_blocking(|| released.blocking_recv());
-        bulk.write_u32(1 << 20).await.unwrap();
-        bulk.write_all(&vec![0xff; 1 << 20]).await.unwrap();
-        bulk.flush().await.unwrap();
-        while hostile.answerer.metrics.peer_received_bytes.get() == 0 {
-            sleep(Duration::from_millis(1)).await;
-        }
-        drop(control);
-        assert!(matches!(hostile.answerer.next().await.event, Event::LinkDown(CALLER)));
-        drop(release);
-        assert!(matches!(hostile.answerer.next().await.event, Event::Garbled(CALLER)));
-    });
+#[tokio::test]
+async fn a_peer_that_ends_its_link_while_its_frame_is_decoded_is_still_blamed() {
+    let mut hostile = Hostile::new().await;
+    let [control, mut bulk] = hostile.link().await;
+    let release = [Work::Decode, Work::DecodeBulk].map(|it| occupy(&hostile.answerer.pool, it));
+    bulk.write_u32(1 << 20).await.unwrap();
+    bulk.write_all(&vec![0xff; 1 << 20]).await.unwrap();
+    bulk.flush().await.unwrap();
+    while hostile.answerer.metrics.peer_received_bytes.get() == 0 {
+        sleep(Duration::from_millis(1)).await;
+    }
+    drop(control);
+    assert!(matches!(hostile.answerer.next().await.event, Event::LinkDown(CALLER)));
+    drop(release);
+    assert!(matches!(hostile.answerer.next().await.event, Event::Garbled(CALLER)));
 }

@@ -20,6 +20,7 @@ async fn member(fixture: &Fixture, dir: &TempDir) -> Plans {
         keys: Mutex::new(KeyRing::load(&config).unwrap()),
         status: watch::Sender::new(Status::new(pinned.clone(), Some(MemberId(0)))),
         connector: Connector {
+            pool: crate::pool::tests::pool(1),
             port: Port::open(TcpListener::bind(any_port).await.unwrap()),
             runtime: Handle::current(),
             pinned,

@@ -29,6 +29,7 @@ use crate::{
     links::Port,
     metrics::{Metrics, UnmirroredBatches},
     plans::Plans,
+    pool::Pool,
     reload,
     sizing::Sizing,
     upgrade,
@@ -57,10 +58,11 @@ pub(super) struct Handover {
 pub(super) struct Process<'a> {
     pub member: &'a Member<'a>,
     pub stop: &'a CancellationToken,
-    /// Runs the replica and the links.
+    /// Runs the links.
     pub main: &'a Handle,
     /// Runs all that must never hold up a vote.
     pub side: &'a Handle,
+    pub pool: Pool,
     pub writer: Arc<Mutex<Writer>>,
     pub reader: Reader,
     pub ids: Ids,
@@ -85,7 +87,7 @@ impl Member<'_> {
         start: &Start<'_, E>,
     ) -> Result<(), RunError> {
         let Self { config, pinned, settings, .. } = self;
-        let main = threads("replica", Sizing::of(config).link_threads, Sizing::cores().min(4))?;
+        let main = threads("links", Sizing::of(config).link_threads, 1)?;
         let side = threads("background", 1, 2)?;
         let (main, side) = (main.handle(), side.handle());
         let openings = self.openings(&store)?;
@@ -95,6 +97,7 @@ impl Member<'_> {
         let mut registry = Registry::default();
         let metrics = Arc::new(Metrics::new(&mut registry));
         registry.register_collector(Box::new(UnmirroredBatches(reader.clone())));
+        let pool = Pool::start(config, &metrics.queues)?;
         let (submitter, queue) = mpsc::channel(WAITING_SUBMISSIONS);
         let newest = epochs.known().newest().clone();
         let seat = self.keys.seat_in(&newest).map(|seat| seat.me);
@@ -114,6 +117,7 @@ impl Member<'_> {
             connector: Connector {
                 port: Port::open(listener),
                 runtime: main.clone(),
+                pool: pool.clone(),
                 pinned: pinned.clone(),
                 settings: (*settings).clone(),
                 metrics: metrics.clone(),
@@ -135,6 +139,7 @@ impl Member<'_> {
             ids: ids.clone(),
             openings: openings.kept().clone(),
             submissions: submitter,
+            pool: pool.clone(),
             status: status.subscribe(),
             registry,
             routes: gateway::Routes { public, admin, shutter: Some(shutter.clone()) },
@@ -155,6 +160,7 @@ impl Member<'_> {
             stop,
             main,
             side,
+            pool,
             writer,
             reader,
             ids,

@@ -1,11 +1,12 @@
 //! One epoch in which the member has a seat: its replica, and all that ends with it.
 
-use std::{sync::Arc, time::Duration};
+use std::{sync::Arc, thread, time::Duration};
 
 use larkspur_api::uptime::Uptime;
 use larkspur_proof::{Committee, Committees, MemberId};
 use larkspur_protocol::{Departure, Event, Kept, Load, Recovered, Setup, Verifier};
 use tokio::{
+    runtime,
     sync::mpsc,
     time::{Instant, sleep, timeout},
 };
@@ -84,7 +85,7 @@ impl Process<'_> {
             (self.writer.clone(), base.ledger.clone(), self.openings.clone());
         let (disk, disk_threads) =
             Disk::start(writer, ledger, openings, input_sender.clone(), metrics.clone())?;
-        let (workers, worker_threads) = Workers::start(input_sender, metrics.clone())?;
+        let workers = Workers::new(self.pool.clone(), input_sender, metrics.clone());
         let mut driver = Driver {
             me,
             replica,
@@ -109,14 +110,15 @@ impl Process<'_> {
             closing_proof: None,
             progress: Progress::if_wanted(),
         };
-        // As a task, the replica shares a thread with the links, and a message wakes no other.
-        let stop = self.stop.clone();
-        let running = self.main.spawn(async move {
-            let ended = driver.run(stop).await;
-            (ended, driver.replica, driver.submissions, driver.inputs)
-        });
-        let ran = self.main.block_on(running).expect("a panic ends the process");
-        let (ended, replica, submissions, mut inputs) = ran;
+        let (stop, timers) =
+            (self.stop.clone(), runtime::Builder::new_current_thread().enable_time().build()?);
+        let running = thread::Builder::new().name("replica".into()).spawn(move || {
+            let ended = timers.block_on(driver.run(stop));
+            let Driver { replica, submissions, inputs, workers, .. } = { driver };
+            (ended, replica, submissions, inputs, workers)
+        })?;
+        let ran = running.join().expect("a panic ends the process");
+        let (ended, replica, submissions, mut inputs, workers) = ran;
         let is_level = status.borrow().refusing.is_none();
         if is_level && matches!(ended, Ok(Some(_))) {
             self.hold_clients();
@@ -126,8 +128,8 @@ impl Process<'_> {
             _ = timeout(LINGER, async { while inputs.recv().await.is_some() {} }).await;
             link_tasks.cancel();
         });
-        let threads = disk_threads.into_iter().chain(worker_threads);
-        threads.for_each(|it| it.join().expect("a panic ends the process"));
+        disk_threads.into_iter().for_each(|it| it.join().expect("a panic ends the process"));
+        workers.finish();
 
         let Some(proof) = ended? else { return Ok(None) };
         if !self.epochs.learn(&proof)? {

@@ -59,11 +59,14 @@ pub static GATEWAY: LazyLock<Ports> = LazyLock::new(|| {
     });
     let (submissions, mut taken) = mpsc::channel::<Vec<Transaction>>(256);
     let clients = Clients { issuers: vec![issuer().public()], ..Clients::default() };
+    let config = Config { clients, ..Config::new(any_port, any_port, any_port) };
     let context = Context {
+        pool: larkspur_member::Pool::start(&config, &Default::default())
+            .expect("there are threads"),
         openings: Default::default(),
         committees: watch::channel(std::sync::Arc::new(committee().clone().into())).1,
         routes: Default::default(),
-        config: Config { clients, ..Config::new(any_port, any_port, any_port) },
+        config,
         reader: store.reader.clone(),
         ids: store.ids.clone(),
         submissions,
