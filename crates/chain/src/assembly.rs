@@ -1,96 +1,113 @@
-//! Puts a batch's entries together from its block's bundles, once sequencing has decided which
-//! transactions get slots. The leaves and the hashes of signatures come from the manifests.
+//! Puts a batch together once sequencing has decided which transactions get slots: its header's hashes
+//! from the manifests, and later its entries from the bundles.
 
 use std::ops::Range;
 
-use bytes::Bytes;
 use larkspur_proof::{
-    Digest, Entries, Part, SharedSlots, Transaction, codec,
+    BarePart, Digest, Entries, Part, Selection, SharedSlots, Transaction, TxId,
     merkle::{self, Tree},
 };
 
-use crate::{Body, Bundle, Source, hashing::hash_all};
+use crate::{BareEntries, BlockId, Contents, Source, hashing::hash_all};
 
+/// Which of a block's transactions have slots.
+#[derive(Clone, Copy)]
 pub(crate) struct Assembly<'a> {
-    body: &'a Body,
-    /// Where the next bundle starts in the body.
-    at: usize,
-    forced: u32,
-    voids: Vec<u32>,
-    slots: Vec<SharedSlots>,
-    /// Where their bytes are in the body.
-    ranges: Vec<Range<usize>>,
-    leaves: Vec<Digest>,
-    parts: Vec<Part>,
-    bundle_hashes: Vec<Digest>,
-    /// The batch's version (S7): it is 3 if the block has a bundle of version 2.
-    has_parts: bool,
+    pub contents: &'a Contents,
+    /// A flag for each transaction of the block's bundles. Every forced one has a slot.
+    pub has_slot: &'a [bool],
 }
 
 impl<'a> Assembly<'a> {
-    /// Begins with the forced transactions, which end the body's first part.
-    pub fn new(body: &'a Body, forced: &[Transaction], voids: Vec<u32>, count: usize) -> Self {
-        let leaf = |(entry, tx): (u32, &Transaction)| match voids.binary_search(&entry) {
+    /// The flags of each bundle.
+    fn by_bundle(self) -> impl Iterator<Item = &'a [bool]> {
+        let mut rest = self.has_slot;
+        self.contents.block().bundles.iter().map(move |name| {
+            rest.split_off(..name.load.transactions).expect("each transaction has a flag")
+        })
+    }
+
+    /// The slots that have these ids. It reads no payload.
+    pub fn bare_entries(self, ids: Vec<TxId>, voids: Vec<u32>) -> BareEntries {
+        let forced_leaf = |(entry, tx): (u32, &Transaction)| match voids.binary_search(&entry) {
             Ok(_) => merkle::void_leaf(tx.id()),
             Err(_) => merkle::entry_leaf(tx.id()),
         };
-        let mut leaves = Vec::with_capacity(count);
-        leaves.extend((0..).zip(forced).map(leaf));
-        let at = body.parts[0].len();
-        let range = at - forced.iter().map(|tx| tx.bytes().len()).sum::<usize>()..at;
-        Self {
-            body,
-            at,
-            forced: codec::length(forced.len()),
-            voids,
-            slots: vec![SharedSlots::all_of(forced.to_vec())],
-            ranges: Vec::from_iter((!range.is_empty()).then_some(range)),
-            leaves,
-            parts: Vec::new(),
-            bundle_hashes: Vec::new(),
-            has_parts: false,
-        }
-    }
-
-    /// Takes the block's next bundle, with a flag for each of its transactions.
-    pub fn push(&mut self, bundle: &Bundle, has_slot: &[bool]) {
-        let manifest = bundle.manifest();
-        let (mut range, mut bytes) = (0..0, 0..self.at + bundle.head_bytes());
-        for alike in has_slot.chunk_by(bool::eq) {
-            range = range.end..range.end + alike.len();
-            let sizes = manifest.items[range.clone()].iter().map(|item| item.bytes as usize);
-            bytes = bytes.end..bytes.end + sizes.sum::<usize>();
-            if alike[0] {
-                self.leaves.extend_from_slice(&manifest.leaves[range.clone()]);
-                self.slots.push(bundle.share(range.clone()));
-                self.ranges.push(bytes.clone());
+        let (mut leaves, mut parts) = (Vec::with_capacity(ids.len()), Vec::new());
+        leaves.extend((0..).zip(self.contents.forced()).map(forced_leaf));
+        for (manifest, has_slot) in self.contents.manifests().zip(self.by_bundle()) {
+            kept_runs(has_slot).for_each(|run| leaves.extend_from_slice(&manifest.leaves()[run]));
+            if has_slot.contains(&true) {
+                let selection = Selection::new(has_slot.iter().copied());
+                parts.push(BarePart { selection, signatures: manifest.signatures() });
             }
         }
-        if has_slot.contains(&true) {
-            let all = bundle.transactions().iter().zip(has_slot);
-            self.parts.push(Part::new(all.map(|(tx, has)| (!has).then(|| tx.signature()))));
-            self.bundle_hashes.push(manifest.signatures);
-        }
-        self.has_parts |= bundle.is_named_by_manifest();
-        self.at += bundle.bytes().len();
+        // The batch's version (S7): it is 3 if the block has a bundle of version 2.
+        let has_parts = self.contents.manifests().any(|manifest| manifest.names_its_bundle());
+        let tree = Tree::hashed_by(leaves, hash_all);
+        BareEntries::with_tree(ids, voids, has_parts.then_some(parts), tree)
     }
 
-    /// The entries, the hash of their signatures, and where they are in the body.
-    pub fn finish(self) -> (Entries, Digest, Source) {
-        let Self { body, forced, voids, mut slots, ranges, .. } = self;
-        // Caches count a batch by the size of its transactions. So one that keeps little of its
-        // block, as when a lane is full of copies, must not hold the block's buffers.
-        let kept_bytes: usize = ranges.iter().map(Range::len).sum();
-        if 2 * kept_bytes < body.parts.iter().map(Bytes::len).sum() {
-            let kept = slots.iter().flat_map(|some| &some.source[some.range.clone()]);
-            slots = vec![SharedSlots::all_of(kept.map(Transaction::detached).collect())];
+    /// The header's hash of the signatures. A batch of version 2 has only bundles of version 1, which
+    /// are never here without their payloads.
+    pub fn signatures(self, bare: &BareEntries, forced: u32) -> Digest {
+        match bare.parts() {
+            Some(parts) => Entries::signatures_of_parts(self.contents.forced(), parts),
+            None => self.entries(bare).signatures(forced),
         }
-        let entries = Entries::assemble(slots, voids, Tree::hashed_by(self.leaves, hash_all))
-            .with_parts(self.has_parts.then_some(self.parts));
-        let signatures = match self.has_parts {
-            true => entries.signatures_by_bundle(forced, &self.bundle_hashes),
-            false => entries.signatures(forced),
-        };
-        (entries, signatures, Source::Body(body.key, ranges))
     }
+
+    /// The slots with their transactions. The block must be whole.
+    pub fn entries(self, bare: &BareEntries) -> Entries {
+        let forced = self.contents.forced();
+        let (mut slots, mut parts) = (vec![SharedSlots::all_of(forced.to_vec())], Vec::new());
+        let mut held_bytes: usize = forced.iter().map(|tx| tx.bytes().len()).sum();
+        for (bundle, has_slot) in self.contents.bundles().zip(self.by_bundle()) {
+            if has_slot.contains(&true) {
+                slots.extend(kept_runs(has_slot).map(|run| bundle.share(run)));
+                let all = bundle.transactions().iter().zip(has_slot);
+                parts.push(Part::new(all.map(|(tx, has)| (!has).then(|| tx.signature()))));
+                held_bytes += bundle.bytes().len();
+            }
+        }
+        let assemble = |slots| Entries::assemble(slots, bare.voids().to_vec(), bare.tree().clone());
+        let mut entries = assemble(slots);
+        // Caches count a batch by the size of its transactions. So one that keeps little of its
+        // bundles, as when a lane is full of copies, must not hold their buffers.
+        if 2 * entries.bytes() < held_bytes {
+            let copies = entries.slots().map(Transaction::detached).collect();
+            entries = assemble(vec![SharedSlots::all_of(copies)]);
+        }
+        match bare.parts() {
+            Some(bare_parts) => entries.with_hashed_parts(parts, bare_parts.to_vec()),
+            None => entries,
+        }
+    }
+
+    /// Where those transactions are in the block's body. The forced ones end its first part.
+    pub fn source(self, block: BlockId) -> Source {
+        let mut at = self.contents.body(block).parts[0].len();
+        let forced = at - self.contents.forced().iter().map(|it| it.bytes().len()).sum::<usize>();
+        let mut ranges = Vec::from_iter((forced < at).then_some(forced..at));
+        for (bundle, has_slot) in self.contents.bundles().zip(self.by_bundle()) {
+            let (mut items, mut bytes) = (bundle.manifest().items(), 0..at + bundle.head_bytes());
+            for alike in has_slot.chunk_by(bool::eq) {
+                let run = items.split_off(..alike.len()).expect("each flag has a transaction");
+                bytes =
+                    bytes.end..bytes.end + run.iter().map(|it| it.bytes as usize).sum::<usize>();
+                ranges.extend(alike[0].then(|| bytes.clone()));
+            }
+            at += bundle.bytes().len();
+        }
+        Source::Body(block.digest, ranges)
+    }
+}
+
+/// The indexes of each run of transactions that have slots.
+fn kept_runs(has_slot: &[bool]) -> impl Iterator<Item = Range<usize>> {
+    let mut run = 0..0;
+    has_slot.chunk_by(bool::eq).filter_map(move |alike| {
+        run = run.end..run.end + alike.len();
+        alike[0].then(|| run.clone())
+    })
 }

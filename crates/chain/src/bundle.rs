@@ -9,12 +9,13 @@ use larkspur_proof::{
     codec_of_fields,
 };
 
-use crate::{Lane, Load, Statement, manifest::Manifest, rules::BLOCK_BUNDLES};
+use crate::{
+    Lane, Load, Manifest, Statement,
+    manifest::{TOO_LARGE, read_bounded},
+    rules::BLOCK_BUNDLES,
+};
 
-const MANIFEST_DOMAIN: Domain = Domain::new("larkspur/manifest/v1");
-const DOMAIN: Domain = Domain::new("larkspur/bundle/v2");
 const V1_CONTENTS_DOMAIN: Domain = Domain::new("larkspur/bundle-contents/v1");
-const V1_DOMAIN: Domain = Domain::new("larkspur/bundle/v1");
 
 /// It follows the cursor. Version 1 has a zero there, which is the top byte of its count. That is
 /// still read because a disk may hold blocks that name it, and that have early certificates (S7).
@@ -66,12 +67,8 @@ codec_of_fields!(BundleRef { lane, cursor, digest, load });
 /// A well-formed bundle within [`Load::BUNDLE_LIMIT`]. None of its signatures is known to be good.
 #[derive(Debug, PartialEq, Eq)]
 pub struct Bundle {
-    name: BundleRef,
-    is_named_by_manifest: bool,
-    /// What its member signs.
-    contents: Digest,
-    signature: Signature,
-    manifest: Manifest,
+    /// It is computed as the bundle is decoded, while the payloads are in the cache.
+    manifest: Arc<Manifest>,
     transactions: Arc<Vec<Transaction>>,
     bytes: Bytes,
 }
@@ -95,32 +92,20 @@ impl Bundle {
         VERSION.write(&mut bytes);
         codec::write_list(transactions, &mut bytes);
         let head_bytes = bytes.len() - size;
-        let manifest = Manifest::of(transactions);
-        let contents = manifest_digest(lane, cursor, &manifest);
-        let signature = sign(Statement::Bundle(contents));
+        let manifest = Arc::new(Manifest::of((lane, cursor), transactions, sign));
+        assert!(manifest.name().load.fits(Load::BUNDLE_LIMIT), "the caller keeps to the limit");
+        let (_, _, signature) = manifest.authorship();
         signature.write(&mut bytes);
 
-        let load = Load { transactions: transactions.len(), bytes: size };
-        assert!(load.fits(Load::BUNDLE_LIMIT), "the caller keeps to the limit");
-        let name = BundleRef { lane, cursor, digest: digest(DOMAIN, contents, signature), load };
         let bytes = Bytes::from(bytes);
         let mut rest = bytes.slice(head_bytes..);
         let copies = transactions.iter().map(|tx| tx.read_copy(&mut rest).expect("it is next"));
-        let transactions = Arc::new(copies.collect());
-        Self {
-            name,
-            is_named_by_manifest: true,
-            contents,
-            signature,
-            manifest,
-            transactions,
-            bytes,
-        }
+        Self { manifest, transactions: Arc::new(copies.collect()), bytes }
     }
 
     /// How a block names it.
     pub fn name(&self) -> &BundleRef {
-        &self.name
+        self.manifest.name()
     }
 
     /// Its transactions, in order.
@@ -130,7 +115,7 @@ impl Bundle {
 
     /// How much it holds.
     pub fn load(&self) -> Load {
-        self.name.load
+        self.name().load
     }
 
     /// Its encoding.
@@ -140,15 +125,16 @@ impl Bundle {
 
     /// Who must have signed what, for this to be a bundle of its lane.
     pub fn authorship(&self) -> (MemberId, Statement, Signature) {
-        (self.name.lane.member(), Statement::Bundle(self.contents), self.signature)
+        self.manifest.authorship()
     }
 
     /// False for version 1, which no member makes any more.
     pub fn is_named_by_manifest(&self) -> bool {
-        self.is_named_by_manifest
+        self.manifest.names_its_bundle()
     }
 
-    pub(crate) fn manifest(&self) -> &Manifest {
+    /// All that sequencing reads of it.
+    pub fn manifest(&self) -> &Arc<Manifest> {
         &self.manifest
     }
 
@@ -161,17 +147,6 @@ impl Bundle {
     pub(crate) fn head_bytes(&self) -> usize {
         self.bytes.len() - self.load().bytes - size_of::<Signature>()
     }
-}
-
-fn digest(domain: Domain, contents: Digest, signature: Signature) -> Digest {
-    domain.hash(&[&contents.0[..], &signature.0].concat())
-}
-
-fn manifest_digest(lane: Lane, cursor: Cursor, manifest: &Manifest) -> Digest {
-    let mut bytes = lane.to_bytes();
-    cursor.write(&mut bytes);
-    manifest.write(&mut bytes);
-    MANIFEST_DOMAIN.hash(&bytes)
 }
 
 fn v1_contents_digest(lane: Lane, cursor: Cursor, transactions: &[Transaction]) -> Digest {
@@ -191,35 +166,24 @@ impl Codec for Bundle {
     }
 
     fn read(input: &mut Bytes) -> Result<Self, Error> {
-        const TOO_LARGE: Error = Error::Malformed("the bundle is too large");
         let mut bytes = input.clone();
         let (lane, cursor) = (Lane::read(input)?, Cursor::read(input)?);
         let is_named_by_manifest = input.first() != Some(&0);
         if is_named_by_manifest {
             codec::expect_version(input, "the bundle", VERSION)?;
         }
-        let count = u32::read(input)? as usize;
-        if count > Load::BUNDLE_LIMIT.transactions {
-            return Err(TOO_LARGE);
-        }
-        let mut transactions = Vec::with_capacity(count);
-        for _ in 0..count {
-            transactions.push(Transaction::read(input)?);
-        }
-        let signature = Signature::read(input)?;
+        let (transactions, signature) = (read_bounded(input)?, Signature::read(input)?);
         bytes.truncate(bytes.len() - input.len());
-        let load: Load = transactions.iter().map(Load::of).sum();
-        if !load.fits(Load::BUNDLE_LIMIT) {
+        if !transactions.iter().map(Load::of).sum::<Load>().fits(Load::BUNDLE_LIMIT) {
             return Err(TOO_LARGE);
         }
-        let manifest = Manifest::of(&transactions);
-        let (domain, contents) = match is_named_by_manifest {
-            true => (DOMAIN, manifest_digest(lane, cursor, &manifest)),
-            false => (V1_DOMAIN, v1_contents_digest(lane, cursor, &transactions)),
+        let manifest = if is_named_by_manifest {
+            Manifest::of((lane, cursor), &transactions, |_| signature)
+        } else {
+            let contents = v1_contents_digest(lane, cursor, &transactions);
+            Manifest::of_version_1((lane, cursor), &transactions, (contents, signature))
         };
-        let name = BundleRef { lane, cursor, digest: digest(domain, contents, signature), load };
-        let transactions = Arc::new(transactions);
-        Ok(Self { name, is_named_by_manifest, contents, signature, manifest, transactions, bytes })
+        Ok(Self { manifest: Arc::new(manifest), transactions: Arc::new(transactions), bytes })
     }
 }
 
@@ -257,7 +221,7 @@ mod tests {
             Bundle::new(lane(MemberId(2)), Cursor::default(), &[], |_| Signature([5; _]))
         });
         assert_eq!(light.authorship().0, bulk.authorship().0);
-        assert_ne!(light.contents, bulk.contents);
+        assert_ne!(light.authorship().1, bulk.authorship().1);
         assert_eq!(Bundle::from_bytes(bulk.bytes().clone()).unwrap(), bulk);
     }
 

@@ -3,17 +3,40 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use larkspur_proof::{Error, FinalRound, Inbox, codec::Codec};
+use larkspur_proof::{Error, FinalRound, Inbox, MemberSet, Transaction, codec::Codec};
 
-use crate::{Block, BlockId, Body, Bundle};
+use crate::{Block, BlockId, Body, Bundle, Manifest};
+
+/// How much of one bundle has arrived.
+#[derive(Clone, Debug)]
+enum Place {
+    Empty,
+    Manifest(Arc<Manifest>),
+    Whole(Arc<Bundle>),
+}
+
+impl Place {
+    fn manifest(&self) -> Option<&Manifest> {
+        match self {
+            Self::Empty => None,
+            Self::Manifest(manifest) => Some(manifest),
+            Self::Whole(bundle) => Some(bundle.manifest()),
+        }
+    }
+
+    fn bundle(&self) -> Option<&Arc<Bundle>> {
+        if let Self::Whole(bundle) = self { Some(bundle) } else { None }
+    }
+}
 
 /// A block, and as much of what it names as has arrived. Nothing else can be put in.
 #[derive(Clone, Debug)]
 pub struct Contents {
     block: Arc<Block>,
     /// One place for each bundle that the block names.
-    bundles: Vec<Option<Arc<Bundle>>>,
-    missing: usize,
+    places: Vec<Place>,
+    missing_manifests: usize,
+    missing_payloads: usize,
     inbox: Option<Arc<Inbox>>,
 }
 
@@ -23,8 +46,9 @@ impl Contents {
         let count = block.bundles.len();
         block.is_within_limits().then(|| Self {
             block,
-            bundles: vec![None; count],
-            missing: count,
+            places: vec![Place::Empty; count],
+            missing_manifests: count,
+            missing_payloads: count,
             inbox: None,
         })
     }
@@ -36,10 +60,22 @@ impl Contents {
 
     /// Puts a bundle in its place, if it is the one named there, and says whether it did.
     pub fn fill(&mut self, place: usize, bundle: &Arc<Bundle>) -> bool {
-        let fits = self.block.bundles[place] == *bundle.name() && self.bundles[place].is_none();
+        let fits = self.block.bundles[place] == *bundle.name() && self.bundle(place).is_none();
         if fits {
-            self.bundles[place] = Some(bundle.clone());
-            self.missing -= 1;
+            self.missing_manifests -= usize::from(self.places[place].manifest().is_none());
+            self.missing_payloads -= 1;
+            self.places[place] = Place::Whole(bundle.clone());
+        }
+        fits
+    }
+
+    /// The same for a manifest, in a place that is empty. Its bundle may still follow.
+    pub fn fill_manifest(&mut self, place: usize, manifest: &Arc<Manifest>) -> bool {
+        let is_named = self.block.bundles[place] == *manifest.name() && manifest.names_its_bundle();
+        let fits = is_named && self.places[place].manifest().is_none();
+        if fits {
+            self.missing_manifests -= 1;
+            self.places[place] = Place::Manifest(manifest.clone());
         }
         fits
     }
@@ -53,12 +89,22 @@ impl Contents {
 
     /// The bundle at one place, if it is here.
     pub fn bundle(&self, place: usize) -> Option<&Arc<Bundle>> {
-        self.bundles.get(place)?.as_ref()
+        self.places.get(place)?.bundle()
     }
 
     /// The bundles that are here, in order.
     pub fn bundles(&self) -> impl Iterator<Item = &Arc<Bundle>> {
-        self.bundles.iter().flatten()
+        self.places.iter().filter_map(Place::bundle)
+    }
+
+    /// The manifests that are here, alone or with their bundles, in order.
+    pub fn manifests(&self) -> impl Iterator<Item = &Manifest> {
+        self.places.iter().filter_map(Place::manifest)
+    }
+
+    /// The forced transactions of the round that the block absorbs, if that is here.
+    pub(crate) fn forced(&self) -> &[Transaction] {
+        self.inbox.as_ref().map_or(&[], |inbox| inbox.entries.transactions())
     }
 
     /// The round that the block absorbs, if it is here.
@@ -66,9 +112,9 @@ impl Contents {
         self.inbox.as_ref()
     }
 
-    /// The places of the bundles that are missing.
+    /// The places of the bundles that are missing, whether or not their manifests are.
     pub fn empty_places(&self) -> Vec<usize> {
-        (0..self.bundles.len()).filter(|&place| self.bundles[place].is_none()).collect()
+        (0..self.places.len()).filter(|&place| self.bundle(place).is_none()).collect()
     }
 
     /// Whether the block absorbs a round that is missing.
@@ -76,12 +122,24 @@ impl Contents {
         self.block.round.is_some() && self.inbox.is_none()
     }
 
-    /// Whether everything that the block names is here.
-    pub fn is_complete(&self) -> bool {
-        self.missing == 0 && !self.lacks_inbox()
+    /// Whether its header can be derived: the round and every manifest are here.
+    pub fn is_derivable(&self) -> bool {
+        self.missing_manifests == 0 && !self.lacks_inbox()
     }
 
-    /// A complete block as it goes to disk: its bundles last, each a part of its own.
+    /// Whether the clients' signatures in these lanes can be checked too: their bundles are here.
+    pub fn is_checkable(&self, lanes: MemberSet) -> bool {
+        let mut named = self.block.bundles.iter().zip(&self.places);
+        self.is_derivable()
+            && named.all(|(it, at)| at.bundle().is_some() || !lanes.contains(it.lane.member()))
+    }
+
+    /// Whether it can be stored and served too: every bundle is here.
+    pub fn is_whole(&self) -> bool {
+        self.missing_payloads == 0 && !self.lacks_inbox()
+    }
+
+    /// A whole block as it goes to disk: its bundles last, each a part of its own.
     pub fn body(&self, id: BlockId) -> Body {
         let mut head = self.block.to_bytes();
         self.inbox.write(&mut head);
@@ -104,10 +162,10 @@ impl Contents {
         let mut input = Bytes::from(body.parts.concat());
         let mut contents = Self::new(Codec::read(&mut input)?).ok_or(WRONG)?;
         contents.inbox = Codec::read(&mut input)?;
-        for place in 0..contents.bundles.len() {
+        for place in 0..contents.places.len() {
             contents.fill(place, &Codec::read(&mut input)?);
         }
-        let matches = contents.is_complete() && contents.block.id().digest == body.key;
+        let matches = contents.is_whole() && contents.block.id().digest == body.key;
         if matches { Ok(contents) } else { Err(WRONG) }
     }
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use larkspur_proof::{Committee, Header, MemberSet};
 
 use crate::{
-    ChainState, Contents, Derived, Halt, IdIndex, IndexFailure, UncertifiedBatch,
+    ChainState, Contents, Derived, Halt, IdIndex, IndexFailure, Source, UncertifiedBatch,
     derive::{Derivation, End},
 };
 
@@ -28,7 +28,7 @@ impl Deriver {
         self.ahead.last().map_or(self.log_end.chain.last(), |last| &last.batch.header)
     }
 
-    /// Sequencing (S1 to S6): the batch of the next block, whose contents are complete. `state` is the
+    /// Sequencing (S1 to S6): the batch of the next block, whose contents are derivable. `state` is the
     /// chain's state after the block, and `good` is the lanes whose clients' signatures in it are all
     /// valid.
     pub fn derive(
@@ -44,28 +44,38 @@ impl Deriver {
     }
 }
 
-/// Records the ids of committed batches.
+/// Records the ids of committed batches, and joins them with their payloads.
 pub struct Indexer {
     pub(crate) ids: Arc<dyn IdIndex>,
 }
 
 /// A batch whose ids the index has. Only a restart takes them back, so it must join the log.
-pub struct Indexed(pub(crate) Arc<Derived>);
+pub struct Indexed {
+    pub(crate) derived: Arc<Derived>,
+    pub(crate) batch: UncertifiedBatch,
+    source: Source,
+}
 
 impl Indexer {
-    /// Records the ids of the next committed batch.
-    pub fn index(&self, derived: Arc<Derived>) -> Result<Indexed, Halt> {
+    /// Records the ids of the next committed batch, whose block's `contents` are whole.
+    pub fn index(&self, derived: Arc<Derived>, contents: &Contents) -> Result<Indexed, Halt> {
         let UncertifiedBatch { header, entries, .. } = &derived.batch;
         if !self.ids.claim_all(header.first_index, entries)? {
             return Err(IndexFailure("it has an id that it did not have before".into()).into());
         }
-        Ok(Indexed(derived))
+        let (batch, source) = derived.with_payloads(contents);
+        Ok(Indexed { derived, batch, source })
     }
 }
 
 impl Indexed {
-    /// The batch.
+    /// What its block became.
     pub fn derived(&self) -> &Derived {
-        &self.0
+        &self.derived
+    }
+
+    /// The batch with its transactions, and where those are in the block's body.
+    pub fn into_batch(self) -> (UncertifiedBatch, Source) {
+        (self.batch, self.source)
     }
 }

@@ -11,8 +11,8 @@
 //! | `leaders.rs` | who leads a view, and the order of lanes in a block | E1, B2 |
 //! | `header_chain.rs` | which header may come next, for members, followers and the ledger alike | C5, G3 |
 //! | `slots.rs` | what a certified batch may hold, for followers and the ledger alike | G4, G5 |
-//! | `derive.rs` | what a block becomes | S1 to S6 |
-//! | `manifest.rs`, `assembly.rs` | what sequencing reads of a bundle, and the batch's version | M1, S7 |
+//! | `derive.rs`, `claims.rs` | what a block becomes | S1 to S6 |
+//! | `manifest.rs`, `assembly.rs`, `bare.rs` | what sequencing reads of a bundle, and the batch's version | M1, S7 |
 //! | `log.rs` | how the log grows, and which certified batches are accepted | S5, C5 |
 //! | `bound.rs` | which batches a member needs | R18 |
 //! | `checkpoint.rs`, `start.rs` | where a member with an empty disk may start | R4 |
@@ -20,10 +20,12 @@
 
 mod assembly;
 mod ballot;
+mod bare;
 mod block;
 mod bound;
 mod bundle;
 mod checkpoint;
+mod claims;
 mod contents;
 mod derive;
 mod durable;
@@ -46,6 +48,7 @@ mod statement;
 mod validator;
 
 pub use ballot::{Ballot, BlockId};
+pub use bare::BareEntries;
 pub use block::{Block, RecoveryNonce};
 pub use bound::HistoryBound;
 pub use bundle::{Bundle, BundleRef, Cursor};
@@ -64,6 +67,7 @@ pub use larkspur_proof::{Rank, View};
 pub use leaders::{interleave, leader};
 pub use load::Load;
 pub use log::Log;
+pub use manifest::Manifest;
 pub use openings::{ChainLink, Openings};
 pub use start::{LogStart, StartSearch};
 pub use state::{ChainState, Closing};

@@ -1,13 +1,20 @@
-//! A bundle's manifest: all that sequencing reads of it (M1). It is computed as the bundle is decoded,
-//! while the payloads are in the cache, and the bundle's name commits to it.
+//! A bundle's manifest: all that sequencing reads of it (M1). The bundle's name commits to it, so a
+//! member can take it in place of the bundle, and derive the same header.
 
+use bytes::Bytes;
 use larkspur_proof::{
-    Digest, NetworkId, Part, Transaction, TxId,
+    Digest, Domain, Error, MemberId, NetworkId, Part, Signature, Transaction, TxId,
     codec::{self, Codec},
     codec_of_fields, merkle,
 };
 
-use crate::hashing::hash_all;
+use crate::{BundleRef, Cursor, Lane, Load, Statement, hashing::hash_all};
+
+const DOMAIN: Domain = Domain::new("larkspur/manifest/v1");
+const BUNDLE_DOMAIN: Domain = Domain::new("larkspur/bundle/v2");
+const V1_BUNDLE_DOMAIN: Domain = Domain::new("larkspur/bundle/v1");
+
+pub(crate) const TOO_LARGE: Error = Error::Malformed("the bundle is too large");
 
 /// What a sender has signed about where a transaction may go.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -23,6 +30,18 @@ codec_of_fields!(Terms { network, is_ledger_only, after });
 impl Terms {
     pub fn of(tx: &Transaction) -> Self {
         Self { network: tx.network(), is_ledger_only: tx.is_ledger_only(), after: tx.after() }
+    }
+
+    /// Those of a transaction that is neither ledger-only nor ordered.
+    fn usual(network: NetworkId) -> Self {
+        Self { network, is_ledger_only: false, after: None }
+    }
+
+    /// Whether a transaction of this size can have them. Its payload holds its predecessor's id.
+    fn are_possible(&self, bytes: u32) -> bool {
+        let is_ordered = self.after.is_some();
+        let least = Transaction::OVERHEAD_BYTES + usize::from(is_ordered) * size_of::<TxId>();
+        bytes as usize >= least && !(is_ordered && self.is_ledger_only)
     }
 }
 
@@ -42,52 +61,290 @@ impl Item {
     }
 }
 
+/// A transaction whose terms are not the usual ones.
 #[derive(Debug, PartialEq, Eq)]
-pub(crate) struct Manifest {
-    pub items: Vec<Item>,
-    /// Those of a transaction for the first one's network that is neither ledger-only nor ordered.
-    usual_terms: Terms,
-    /// The index and the terms of every other transaction, by rising index.
-    other_terms: Vec<(u32, Terms)>,
-    /// The hash of all the senders' signatures.
-    pub signatures: Digest,
-    /// The Merkle leaf of each id. They follow from the ids, so they are not encoded.
-    pub leaves: Vec<Digest>,
+struct Other {
+    index: u32,
+    terms: Terms,
 }
 
-impl Manifest {
-    pub fn of(transactions: &[Transaction]) -> Self {
+codec_of_fields!(Other { index, terms });
+
+/// What a manifest says of the transactions.
+#[derive(Debug, PartialEq, Eq)]
+struct Listing {
+    items: Vec<Item>,
+    /// For the first transaction's network.
+    usual_terms: Terms,
+    /// By rising index.
+    others: Vec<Other>,
+    /// The hash of all the senders' signatures.
+    signatures: Digest,
+}
+
+impl Listing {
+    fn of(transactions: &[Transaction]) -> Self {
         let network = transactions.first().map_or(NetworkId([0; _]), Transaction::network);
-        let usual_terms = Terms { network, is_ledger_only: false, after: None };
-        let terms = (0..).zip(transactions.iter().map(Terms::of));
-        let leaves = Vec::from_iter(transactions.iter().map(|tx| merkle::entry_message(tx.id())));
+        let usual_terms = Terms::usual(network);
+        let all = (0..).zip(transactions).map(|(index, tx)| Other { index, terms: Terms::of(tx) });
         Self {
             items: transactions.iter().map(Item::of).collect(),
             usual_terms,
-            other_terms: terms.filter(|(_, terms)| *terms != usual_terms).collect(),
+            others: all.filter(|it| it.terms != usual_terms).collect(),
             signatures: Part::hash_signatures(transactions.iter().map(Transaction::signature)),
-            leaves: hash_all(&leaves),
         }
     }
 
-    /// Each transaction's item and terms, in order.
-    pub fn iter(&self) -> impl Iterator<Item = (&Item, &Terms)> {
-        let mut others = self.other_terms.iter().peekable();
+    fn iter(&self) -> impl Iterator<Item = (&Item, &Terms)> {
+        let mut others = self.others.iter().peekable();
         self.items.iter().zip(0..).map(move |(item, index)| {
-            let other = others.next_if(|(at, _)| *at == index);
-            (item, other.map_or(&self.usual_terms, |(_, terms)| terms))
+            let other = others.next_if(|other| other.index == index);
+            (item, other.map_or(&self.usual_terms, |other| &other.terms))
         })
     }
 
-    pub fn write(&self, out: &mut Vec<u8>) {
+    fn load(&self) -> Load {
+        let bytes = self.items.iter().map(|item| item.bytes as usize).sum();
+        Load { transactions: self.items.len(), bytes }
+    }
+
+    /// Whether [`Self::of`] could have made it. Only the payloads can show whether the hashes are true.
+    fn is_possible(&self) -> bool {
+        let Some((_, first)) = self.iter().next() else { return *self == Self::of(&[]) };
+        let is_listed_rightly =
+            |it: &Other| (it.index as usize) < self.items.len() && it.terms != self.usual_terms;
+        self.others.is_sorted_by(|a, b| a.index < b.index)
+            && self.others.iter().all(is_listed_rightly)
+            && first.network == self.usual_terms.network
+            && self.iter().all(|(item, terms)| terms.are_possible(item.bytes))
+    }
+}
+
+impl Codec for Listing {
+    fn write(&self, out: &mut Vec<u8>) {
         out.reserve(size_of_val(&self.items[..]) + size_of::<Self>());
         self.items.write(out);
         self.usual_terms.network.write(out);
-        codec::length(self.other_terms.len()).write(out);
-        for (index, terms) in &self.other_terms {
-            index.write(out);
-            terms.write(out);
-        }
+        self.others.write(out);
         self.signatures.write(out);
+    }
+
+    fn read(input: &mut Bytes) -> Result<Self, Error> {
+        let (items, usual_terms) = (read_bounded(input)?, Terms::usual(Codec::read(input)?));
+        let (others, signatures) = (read_bounded(input)?, Codec::read(input)?);
+        let listing = Self { items, usual_terms, others, signatures };
+        if !listing.load().fits(Load::BUNDLE_LIMIT) {
+            return Err(TOO_LARGE);
+        }
+        if !listing.is_possible() {
+            return Err(Error::Malformed("no bundle has this manifest"));
+        }
+        Ok(listing)
+    }
+}
+
+/// Reads a list that has at most one item for each of a bundle's transactions.
+pub(crate) fn read_bounded<T: Codec>(input: &mut Bytes) -> Result<Vec<T>, Error> {
+    let count = u32::read(input)? as usize;
+    if count > Load::BUNDLE_LIMIT.transactions {
+        return Err(TOO_LARGE);
+    }
+    let mut items = Vec::with_capacity(count);
+    for _ in 0..count {
+        items.push(T::read(input)?);
+    }
+    Ok(items)
+}
+
+/// A manifest, with the signature of its lane's member. That is not known to be good, and nor is any
+/// bundle known to have this manifest. But decoding refuses one that no bundle could have.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Manifest {
+    name: BundleRef,
+    names_its_bundle: bool,
+    /// What its member signs.
+    contents: Digest,
+    signature: Signature,
+    listing: Listing,
+    /// The Merkle leaf of each id. They follow from the ids, so they are not encoded.
+    leaves: Vec<Digest>,
+}
+
+impl Manifest {
+    /// That of a bundle of version 2. `sign` is given what the lane's member signs.
+    pub(crate) fn of(
+        (lane, cursor): (Lane, Cursor),
+        transactions: &[Transaction],
+        sign: impl FnOnce(Statement) -> Signature,
+    ) -> Self {
+        Self::signed((lane, cursor), Listing::of(transactions), sign)
+    }
+
+    /// That of a bundle of version 1, whose member signed `contents` (S7).
+    pub(crate) fn of_version_1(
+        place: (Lane, Cursor),
+        transactions: &[Transaction],
+        (contents, signature): (Digest, Signature),
+    ) -> Self {
+        let manifest = Self::of(place, transactions, |_| signature);
+        let digest = bundle_digest(V1_BUNDLE_DOMAIN, contents, signature);
+        let name = BundleRef { digest, ..manifest.name };
+        Self { name, names_its_bundle: false, contents, ..manifest }
+    }
+
+    fn signed(
+        (lane, cursor): (Lane, Cursor),
+        listing: Listing,
+        sign: impl FnOnce(Statement) -> Signature,
+    ) -> Self {
+        let mut bytes = lane.to_bytes();
+        cursor.write(&mut bytes);
+        listing.write(&mut bytes);
+        let contents = DOMAIN.hash(&bytes);
+        let signature = sign(Statement::Bundle(contents));
+        let digest = bundle_digest(BUNDLE_DOMAIN, contents, signature);
+        let name = BundleRef { lane, cursor, digest, load: listing.load() };
+        let ids = listing.items.iter().map(|item| merkle::entry_message(&item.id));
+        let leaves = hash_all(&Vec::from_iter(ids));
+        Self { name, names_its_bundle: true, contents, signature, listing, leaves }
+    }
+
+    /// How a block names its bundle.
+    pub fn name(&self) -> &BundleRef {
+        &self.name
+    }
+
+    /// Who must have signed what, for this to be a manifest of its lane.
+    pub fn authorship(&self) -> (MemberId, Statement, Signature) {
+        (self.name.lane.member(), Statement::Bundle(self.contents), self.signature)
+    }
+
+    /// False for a bundle of version 1, for which its manifest cannot stand in.
+    pub fn names_its_bundle(&self) -> bool {
+        self.names_its_bundle
+    }
+
+    /// The ids of its bundle's transactions, in order.
+    pub fn ids(&self) -> impl ExactSizeIterator<Item = &TxId> {
+        self.listing.items.iter().map(|item| &item.id)
+    }
+
+    pub(crate) fn items(&self) -> &[Item] {
+        &self.listing.items
+    }
+
+    /// Each transaction's item and terms, in order.
+    pub(crate) fn iter(&self) -> impl Iterator<Item = (&Item, &Terms)> {
+        self.listing.iter()
+    }
+
+    pub(crate) fn leaves(&self) -> &[Digest] {
+        &self.leaves
+    }
+
+    /// The hash of all the senders' signatures.
+    pub(crate) fn signatures(&self) -> Digest {
+        self.listing.signatures
+    }
+}
+
+fn bundle_digest(domain: Domain, contents: Digest, signature: Signature) -> Digest {
+    domain.hash(&[&contents.0[..], &signature.0].concat())
+}
+
+impl Codec for Manifest {
+    fn write(&self, out: &mut Vec<u8>) {
+        self.name.lane.write(out);
+        self.name.cursor.write(out);
+        self.listing.write(out);
+        self.signature.write(out);
+    }
+
+    fn read(input: &mut Bytes) -> Result<Self, Error> {
+        let place = (Codec::read(input)?, Codec::read(input)?);
+        let (listing, signature) = (Listing::read(input)?, Signature::read(input)?);
+        Ok(Self::signed(place, listing, |_| signature))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use larkspur_proof::{TransactionDraft, Via, fixtures::Fixture};
+
+    use super::*;
+
+    /// A usual transaction, then an ordered, a ledger-only and a foreign one.
+    fn transactions() -> Vec<Transaction> {
+        let fixture = Fixture::new(4);
+        let (ours, first) = (fixture.committee.network(), fixture.transaction(0, 9_000));
+        let kinds = [
+            (ours, Via::After(*first.id())),
+            (ours, Via::Ledger),
+            (NetworkId([9; _]), Via::Either),
+        ];
+        let others = kinds.map(|(network, via)| {
+            TransactionDraft { network, via, expiry_ms: 9_000, salt: 0, payload: &[] }
+                .sign(&fixture.sender)
+        });
+        [first].into_iter().chain(others).collect()
+    }
+
+    fn manifest(transactions: &[Transaction]) -> Manifest {
+        Manifest::of(Default::default(), transactions, |_| Signature([5; _]))
+    }
+
+    #[test]
+    fn the_manifest_of_any_bundle_decodes_to_itself() {
+        let mut all = transactions();
+        for _ in 0..all.len() {
+            all.rotate_left(1);
+            for manifest in (0..=all.len()).map(|count| manifest(&all[..count])) {
+                assert_eq!(Manifest::from_bytes(manifest.to_bytes()), Ok(manifest));
+            }
+        }
+    }
+
+    #[test]
+    fn a_manifest_with_any_bit_altered_is_refused_or_has_another_name() {
+        let manifest = manifest(&transactions());
+        for bit in 0..8 * manifest.to_bytes().len() {
+            let mut bytes = manifest.to_bytes();
+            bytes[bit / 8] ^= 1 << (bit % 8);
+            if let Ok(altered) = Manifest::from_bytes(bytes.clone()) {
+                assert_ne!(altered.name.digest, manifest.name.digest, "bit {bit}");
+                assert_eq!(altered.to_bytes(), bytes, "bit {bit}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_manifest_that_no_bundle_could_have_is_refused() {
+        const IMPOSSIBLE: Error = Error::Malformed("no bundle has this manifest");
+        let decode = |count: usize, edit: fn(&mut Listing)| {
+            let mut listing = Listing::of(&transactions()[..count]);
+            edit(&mut listing);
+            Listing::from_bytes(listing.to_bytes()).map(drop)
+        };
+        assert_eq!(decode(4, |it| it.items[0].bytes = 126), Ok(()));
+        assert_eq!(decode(4, |it| it.items[0].bytes = 125), Err(IMPOSSIBLE));
+        assert_eq!(decode(4, |it| it.items[1].bytes = 126 + 39), Err(IMPOSSIBLE));
+        assert_eq!(decode(4, |it| it.others[0].terms.is_ledger_only = true), Err(IMPOSSIBLE));
+        assert_eq!(decode(4, |it| it.others.swap(1, 2)), Err(IMPOSSIBLE));
+        assert_eq!(decode(4, |it| it.others[2].index = 2), Err(IMPOSSIBLE));
+        assert_eq!(decode(4, |it| it.others[2].index = 4), Err(IMPOSSIBLE));
+        assert_eq!(decode(4, |it| it.others[2].terms = it.usual_terms), Err(IMPOSSIBLE));
+        let foreign_first = |it: &mut Listing| {
+            it.others.rotate_right(1);
+            it.others[0].index = 0;
+        };
+        assert_eq!(decode(4, foreign_first), Err(IMPOSSIBLE));
+        assert_eq!(decode(0, |it| it.usual_terms.network.0[0] = 1), Err(IMPOSSIBLE));
+        assert_eq!(decode(0, |it| it.signatures = Digest::ZERO), Err(IMPOSSIBLE));
+
+        assert_eq!(decode(1, |it| it.items[0].bytes = 256 << 10), Ok(()));
+        assert_eq!(decode(2, |it| it.items[0].bytes = 256 << 10), Err(TOO_LARGE));
+        assert_eq!(decode(2, |it| it.items[0].bytes = u32::MAX), Err(TOO_LARGE));
+        assert_eq!(decode(1, |it| it.items = vec![it.items[0]; 1_024]), Ok(()));
+        assert_eq!(decode(1, |it| it.items = vec![it.items[0]; 1_025]), Err(TOO_LARGE));
     }
 }

@@ -25,7 +25,7 @@ codec_of_fields!(ChainLink { header, opening });
 
 impl ChainLink {
     /// At height 1, `parent` is the genesis header.
-    pub fn new(batch: &UncertifiedBatch, parent: &Header) -> Self {
+    pub fn new<E>(batch: &UncertifiedBatch<E>, parent: &Header) -> Self {
         let opening = (batch.header.view > parent.view).then(|| Opening {
             header: batch.header.clone(),
             path: Default::default(),

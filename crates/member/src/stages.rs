@@ -8,7 +8,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use larkspur_proof::{CertificateKind, Digest, Entries, Height, MemberId, Transaction, TxId};
+use larkspur_proof::{CertificateKind, Digest, Height, MemberId, Transaction, TxId};
 use larkspur_protocol::{Action, Block, Bundle, Event, Message, Status};
 use parking_lot::Mutex;
 use prometheus_client::{
@@ -141,15 +141,12 @@ impl Stages {
     }
 
     /// For those of a batch's entries whose answers have been queued, each with when it had arrived.
-    pub(crate) fn note_answers(
+    pub(crate) fn note_answers<'a>(
         &self,
         kind: CertificateKind,
-        entries: &Entries,
-        answered: impl Iterator<Item = (u32, Instant)>,
+        answered: impl Iterator<Item = (&'a TxId, Instant)>,
     ) {
         let now = Instant::now();
-        let answered =
-            answered.filter_map(|(entry, arrived)| Some((entries.slot(entry)?.id(), arrived)));
         for (id, arrived) in answered.filter(|(id, _)| is_sampled(id)) {
             let trace = self.state.lock().traces.remove(id);
             let durations = trace.into_iter().flat_map(|it| it.durations(kind, (arrived, now)));

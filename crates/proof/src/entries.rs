@@ -6,7 +6,7 @@ use std::{
 };
 
 use crate::{
-    Digest, Domain, Hasher, Part, Transaction, codec,
+    BarePart, Digest, Domain, Hasher, Part, Transaction, codec,
     merkle::{self, Tree},
 };
 
@@ -42,7 +42,8 @@ pub struct Entries {
     joined: OnceLock<Vec<Transaction>>,
     voids: Vec<u32>,
     parts: Option<Vec<Part>>,
-    tree: Tree,
+    bare_parts: OnceLock<Vec<BarePart>>,
+    tree: Arc<Tree>,
     bytes: usize,
     last_expiry_ms: u64,
 }
@@ -60,7 +61,7 @@ impl Entries {
     }
 
     /// The same without copying or hashing, for a caller that has made the `tree` of these slots.
-    pub fn assemble(shared: Vec<SharedSlots>, voids: Vec<u32>, tree: Tree) -> Self {
+    pub fn assemble(shared: Vec<SharedSlots>, voids: Vec<u32>, tree: impl Into<Arc<Tree>>) -> Self {
         let (mut slots, mut count, mut bytes, mut last_expiry_ms) = (Vec::new(), 0, 0, 0);
         for some in shared.into_iter().filter(|some| !some.range.is_empty()) {
             for transaction in some.transactions() {
@@ -71,13 +72,20 @@ impl Entries {
             count += some.range.len();
             slots.push((first, some));
         }
-        Self { slots, joined: OnceLock::new(), voids, parts: None, tree, bytes, last_expiry_ms }
+        let (joined, parts, bare_parts) = Default::default();
+        Self { slots, joined, voids, parts, bare_parts, tree: tree.into(), bytes, last_expiry_ms }
     }
 
     /// With parts, they are the entries of a batch of version 3.
     #[must_use]
     pub fn with_parts(self, parts: Option<Vec<Part>>) -> Self {
-        Self { parts, ..self }
+        Self { parts, bare_parts: OnceLock::new(), ..self }
+    }
+
+    /// The same without hashing, for a caller that has the [`Part::to_bare`] of each part.
+    #[must_use]
+    pub fn with_hashed_parts(self, parts: Vec<Part>, bare_parts: Vec<BarePart>) -> Self {
+        Self { parts: Some(parts), bare_parts: bare_parts.into(), ..self }
     }
 
     /// One transaction for each slot, void or not.
@@ -136,42 +144,66 @@ impl Entries {
         self.parts.as_deref()
     }
 
+    /// What the header commits to of those. The signatures are hashed once at most.
+    pub fn bare_parts(&self) -> Option<&[BarePart]> {
+        let parts = self.parts.as_ref()?;
+        Some(self.bare_parts.get_or_init(|| self.hash_parts(parts, self.slots_before(parts))))
+    }
+
+    fn slots_before(&self, parts: &[Part]) -> u32 {
+        self.count().saturating_sub(parts.iter().map(|part| part.selection().slots()).sum())
+    }
+
+    fn hash_parts(&self, parts: &[Part], forced: u32) -> Vec<BarePart> {
+        let mut others = self.slots().skip(forced as usize).map(Transaction::signature);
+        parts.iter().map(|part| part.to_bare(&mut others)).collect()
+    }
+
     /// The Merkle tree.
     pub fn tree(&self) -> &Tree {
         &self.tree
     }
 
+    /// The same, to keep without the transactions.
+    pub fn shared_tree(&self) -> Arc<Tree> {
+        self.tree.clone()
+    }
+
     /// A hash of all the signatures, in order, of which the first `forced` are those of forced slots.
     pub fn signatures(&self, forced: u32) -> Digest {
-        let mut others = self.slots().skip(forced as usize).map(Transaction::signature);
+        let forced_slots = self.slots().take(forced as usize);
         if let Some(parts) = &self.parts {
-            let hashes = Vec::from_iter(parts.iter().map(|part| part.bundle_hash(&mut others)));
-            return self.signatures_by_bundle(forced, &hashes);
+            // No valid batch has another number of forced slots.
+            return match self.bare_parts().filter(|_| forced == self.slots_before(parts)) {
+                Some(bare) => Self::signatures_of_parts(forced_slots, bare),
+                None => Self::signatures_of_parts(forced_slots, &self.hash_parts(parts, forced)),
+            };
         }
-        let mut hasher = self.hash_forced(SIGNATURES_V2_DOMAIN, forced);
-        others.for_each(|signature| hasher.update(&signature.0));
+        let mut hasher = hash_forced(SIGNATURES_V2_DOMAIN, forced_slots);
+        self.slots().skip(forced as usize).for_each(|tx| hasher.update(&tx.signature().0));
         hasher.finish()
     }
 
-    /// The same for version 3, from [`Part::hash_signatures`] of each part's bundle.
-    pub fn signatures_by_bundle(&self, forced: u32, bundle_hashes: &[Digest]) -> Digest {
-        let mut hasher = self.hash_forced(SIGNATURES_V3_DOMAIN, forced);
-        for (part, bundle_hash) in self.parts.iter().flatten().zip(bundle_hashes) {
-            part.commit(bundle_hash, &mut hasher);
-        }
+    /// The same for version 3, which takes no transactions but the forced ones.
+    pub fn signatures_of_parts<'a>(
+        forced: impl IntoIterator<Item = &'a Transaction>,
+        parts: &[BarePart],
+    ) -> Digest {
+        let mut hasher = hash_forced(SIGNATURES_V3_DOMAIN, forced);
+        parts.iter().for_each(|part| part.commit(&mut hasher));
         hasher.finish()
     }
+}
 
-    /// The forced signatures are hashed one at a time, so that a ledger can keep their hash up to
-    /// date without keeping them.
-    fn hash_forced(&self, domain: Domain, forced: u32) -> Hasher {
-        let running = self.slots().take(forced as usize).fold(Digest::ZERO, |before, next| {
-            FORCED_SIGNATURE_DOMAIN.hash(&[&before.0[..], &next.signature().0].concat())
-        });
-        let mut hasher = Hasher::new(domain);
-        hasher.update(&running.0);
-        hasher
-    }
+/// The forced signatures are hashed one at a time, so that a ledger can keep their hash up to date
+/// without keeping them.
+fn hash_forced<'a>(domain: Domain, forced: impl IntoIterator<Item = &'a Transaction>) -> Hasher {
+    let running = forced.into_iter().fold(Digest::ZERO, |before, next| {
+        FORCED_SIGNATURE_DOMAIN.hash(&[&before.0[..], &next.signature().0].concat())
+    });
+    let mut hasher = Hasher::new(domain);
+    hasher.update(&running.0);
+    hasher
 }
 
 /// How the slots are shared makes no difference.

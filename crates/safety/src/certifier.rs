@@ -2,10 +2,10 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use larkspur_chain::{Halt, Log, UncertifiedBatch};
+use larkspur_chain::{BareEntries, Halt, Log, UncertifiedBatch};
 use larkspur_proof::{
-    Certificate, CertificateKind, CertifiedHeader, Committee, Digest, EarlyHeader, Entries, Header,
-    Height, MemberId, MemberSet, Share,
+    Certificate, CertificateKind, CertifiedHeader, Committee, Digest, EarlyHeader, Header, Height,
+    MemberId, MemberSet, Share,
 };
 
 use crate::{Authenticator, tally::ByHeight};
@@ -16,15 +16,15 @@ use crate::{Authenticator, tally::ByHeight};
 pub struct EarlyBatch {
     /// The header and its certificate.
     pub certified: Arc<EarlyHeader>,
-    /// The entries.
-    pub entries: Arc<Entries>,
+    /// The ids and their tree.
+    pub entries: Arc<BareEntries>,
 }
 
 pub struct Certifier {
     shares: Shares,
     early_shares: Shares,
     /// The batches for which this member wants an early certificate, and has none of either kind.
-    wanted_early: BTreeMap<Height, UncertifiedBatch>,
+    wanted_early: BTreeMap<Height, UncertifiedBatch<BareEntries>>,
     /// The highest verified certificate that a peer has shown, directly over its header.
     highest_shown: Option<Arc<CertifiedHeader>>,
     /// A verified certificate for an uncertified batch after the oldest.
@@ -58,7 +58,7 @@ impl Certifier {
     }
 
     /// Has [`Self::certify_early`] look out for this batch, in place of any rival.
-    pub fn want_early(&mut self, batch: &UncertifiedBatch) {
+    pub fn want_early(&mut self, batch: &UncertifiedBatch<BareEntries>) {
         self.wanted_early.insert(batch.header.height, batch.clone());
     }
 

@@ -26,10 +26,11 @@ pub struct Job {
 
 pub(crate) enum Work {
     Derive(Box<Deriver>, Vec<Underived>),
-    Index(Indexer, Vec<Arc<Derived>>),
+    /// Each batch with its whole block.
+    Index(Indexer, Vec<(Arc<Derived>, Contents)>),
 }
 
-/// A complete block, the state after it, and the lanes that are not known to be bad in it.
+/// A derivable block, the state after it, and the lanes that are not known to be bad in it.
 pub(crate) struct Underived {
     pub contents: Contents,
     pub state: Arc<ChainState>,
@@ -81,7 +82,7 @@ impl Job {
                 blocks.iter().map(|it| it.contents.block().load().transactions).sum()
             }
             Work::Index(_, batches) => {
-                batches.iter().map(|it| it.batch().header.count as usize).sum()
+                batches.iter().map(|(it, _)| it.batch().header.count as usize).sum()
             }
         }
     }
@@ -97,7 +98,8 @@ impl Job {
                 Outcome::Derived(parent, blocks.into_iter().map(draft).collect())
             }
             Work::Index(indexer, batches) => {
-                Outcome::Indexed(batches.into_iter().map(|it| indexer.index(it)).collect())
+                let index = |(derived, contents)| indexer.index(derived, &contents);
+                Outcome::Indexed(batches.into_iter().map(index).collect())
             }
         };
         Finished { ticket: self.ticket, outcome }

@@ -70,7 +70,7 @@ impl Node {
 
     /// Whether it is complete, and each bundle is known to come from its lane's member.
     pub fn is_authentic(&self) -> bool {
-        self.contents.is_complete() && self.unverified.is_empty() && !self.is_forged
+        self.contents.is_whole() && self.unverified.is_empty() && !self.is_forged
     }
 
     /// The lanes in which this member found every client's signature valid.

@@ -30,12 +30,12 @@ pub struct Checked {
 }
 
 impl Check {
-    /// The check of these lanes in a complete block, or `None` if it has none of them.
+    /// The check of these lanes in a block, or `None` if it has none of them, or lacks what that takes.
     pub fn new(node: &Node, block: BlockId, lanes: MemberSet) -> Option<Self> {
         let bundles =
             node.contents().bundles().filter(|it| lanes.contains(it.name().lane.member()));
         let bundles: Vec<_> = bundles.cloned().collect();
-        let is_needed = node.contents().is_complete() && !bundles.is_empty();
+        let is_needed = node.contents().is_checkable(lanes) && !bundles.is_empty();
         is_needed.then(|| Self { block, bundles, is_authentic: node.is_authentic() })
     }
 
@@ -118,9 +118,10 @@ impl Verdicts {
         unchecked.iter().filter(is_undecided).collect()
     }
 
-    /// The good lanes of a block, once it is complete and every lane in it is decided.
+    /// The good lanes of a block, once it is derivable and every lane in it is decided.
     pub fn good_lanes(&self, id: BlockId, node: &Node) -> Option<MemberSet> {
-        let is_decided = node.contents().is_complete() && self.undecided_lanes(id, node).is_empty();
+        let is_decided =
+            node.contents().is_derivable() && self.undecided_lanes(id, node).is_empty();
         is_decided.then(|| unrefuted_lanes(node))
     }
 

@@ -34,15 +34,17 @@ fn main() -> Result<(), Box<dyn Error>> {
     let store = Store::open(dir.path(), committee.clone(), Options::default())?;
     let (mut log, mut state) = Log::new(committee.clone(), Box::new(store.ids), None, Vec::new())?;
     let (mut ahead, mut deriving, mut appending) = (Vec::new(), Duration::ZERO, Duration::ZERO);
+    let mut blocks = Vec::new();
     for _ in 0..TRANSACTIONS / per_block {
         let contents = next_block(&committee, &state, per_block);
         state = Arc::new(state.after(&committee, contents.block()).ok_or("an invalid block")?);
         let started = Instant::now();
         ahead.push(log.deriver(ahead.clone()).derive(&contents, state.clone(), MemberSet(1))?);
         deriving += started.elapsed();
+        blocks.push(contents);
         if ahead.len() > most_ahead {
             let started = Instant::now();
-            log.append(&log.indexer().index(ahead[0].clone())?);
+            log.append(&log.indexer().index(ahead[0].clone(), &blocks.remove(0))?);
             let header = ahead.remove(0).batch().header.clone();
             appending += started.elapsed();
             let certificate =

@@ -13,7 +13,9 @@ use larkspur_api::{
     v1,
 };
 use larkspur_proof::{
-    Batch, CertificateKind, ConfirmedHeader, Entries, Transaction, codec::Codec, merkle::Path,
+    Batch, CertificateKind, ConfirmedHeader, Transaction, TxId,
+    codec::Codec,
+    merkle::{Path, Tree},
 };
 use larkspur_protocol::{Load, admission::Flow};
 use parking_lot::Mutex;
@@ -140,20 +142,22 @@ impl Submission {
 
 /// Answers each ticket with the entry of `batch` that is paired with it.
 pub(super) fn confirm(batch: &Batch, tickets: Vec<(u32, Ticket)>) {
-    confirm_with(&batch.certified.clone().into(), &batch.entries, tickets);
+    let id_of = |entry| batch.entries.slot(entry).map(Transaction::id);
+    confirm_with(&batch.certified.clone().into(), batch.entries.tree(), id_of, tickets);
 }
 
 /// The same with a certificate of either kind.
-pub(super) fn confirm_with(
+pub(super) fn confirm_with<'a>(
     certified: &ConfirmedHeader,
-    entries: &Entries,
+    tree: &Tree,
+    id_of: impl Fn(u32) -> Option<&'a TxId>,
     tickets: Vec<(u32, Ticket)>,
 ) {
     if let Some((_, first)) = tickets.first() {
-        let answered = tickets.iter().map(|(entry, ticket)| (*entry, ticket.arrived));
-        first.queue.metrics.stages.note_answers(certified.kind(), entries, answered);
+        let answered = tickets.iter().filter_map(|(entry, it)| Some((id_of(*entry)?, it.arrived)));
+        first.queue.metrics.stages.note_answers(certified.kind(), answered);
     }
-    confirm_by_paths(certified, |entry| entries.tree().path(entry as usize), tickets);
+    confirm_by_paths(certified, |entry| tree.path(entry as usize), tickets);
 }
 
 /// The same for a batch of which only some paths are at hand.

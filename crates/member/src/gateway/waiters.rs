@@ -180,14 +180,15 @@ impl Waiters {
     pub(super) fn match_early(&self, batch: &EarlyBatch) {
         let mut table = self.0.lock();
         let mut confirmed = Vec::new();
-        for (entry, transaction) in batch.entries.live() {
+        for (entry, id) in batch.entries.live() {
             if table.by_id.is_empty() {
                 break;
             }
-            table.take_early(transaction.id(), |ticket| confirmed.push((entry, ticket)));
+            table.take_early(id, |ticket| confirmed.push((entry, ticket)));
         }
         drop(table);
-        answers::confirm_with(&batch.certified.clone().into(), &batch.entries, confirmed);
+        let (tree, id_of) = (batch.entries.tree(), |entry| batch.entries.ids().get(entry as usize));
+        answers::confirm_with(&batch.certified.clone().into(), tree, id_of, confirmed);
     }
 
     /// The last batch matched, if a waiter's expiry is before its log time.

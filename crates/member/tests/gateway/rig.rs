@@ -21,7 +21,9 @@ use larkspur_proof::{
     codec::Codec,
     fixtures::{Fixture, Log},
 };
-use larkspur_protocol::{EarlyBatch, IdIndex, Record, Source, UncertifiedBatch, Write};
+use larkspur_protocol::{
+    BareEntries, EarlyBatch, IdIndex, Record, Source, UncertifiedBatch, Write,
+};
 use larkspur_store::{Options, Store};
 use tokio::sync::{mpsc, watch};
 use tonic::Streaming;
@@ -157,7 +159,8 @@ impl Rig {
         self.log_time_ms += 1;
         let batch = self.log.append(self.log_time_ms, transactions.to_vec());
         let certified = self.fixture.early(batch.header(), 0..3);
-        self.gateway.publish_early(EarlyBatch { certified, entries: batch.entries.clone() });
+        let entries = BareEntries::of(&batch.entries).into();
+        self.gateway.publish_early(EarlyBatch { certified, entries });
         batch
     }
 

@@ -4,7 +4,9 @@ use larkspur_chain::{BlockId, ChainLink, Checkpoint, Halt, Record, Source, Uncer
 use larkspur_proof::{Header, Height, MemberId, MemberSet};
 
 use super::{Appended, Safety};
-use crate::{Checked, Finished, Gap, Job, Signer, jobs::Underived, verdicts::unrefuted_lanes};
+use crate::{
+    Checked, Finished, Gap, Job, Node, Signer, jobs::Underived, verdicts::unrefuted_lanes,
+};
 
 /// The most blocks in one job. With a backlog, the first are indexed while the next are derived.
 const JOB_BLOCKS: usize = Signer::MAX_TENTATIVE / 4;
@@ -139,7 +141,7 @@ impl Safety {
         self.log.last().height.plus(self.ahead.given_to_index() as u64)
     }
 
-    /// Derives the next complete blocks of `path`. It does not wait for their verdicts, which nearly
+    /// Derives the next derivable blocks of `path`. It does not wait for their verdicts, which nearly
     /// always find every lane good, so a batch is usually ready before its QC.
     fn begin_deriving(&mut self, path: &[BlockId]) -> Result<Option<Job>, Halt> {
         if self.ahead.is_deriving() {
@@ -149,7 +151,7 @@ impl Safety {
         let underived = path.iter().take(Signer::MAX_TENTATIVE).skip(self.ahead.derived_blocks());
         for id in underived.take(JOB_BLOCKS) {
             let node = self.tree.get(id).expect("a linked or committed block is kept");
-            if !(node.contents().is_complete() && self.may_derive(id.height)) {
+            if !(node.contents().is_derivable() && self.may_derive(id.height)) {
                 break;
             }
             let parent = blocks.last().map(|last| &last.state).or(self.ahead.state());
@@ -171,11 +173,12 @@ impl Safety {
     /// Indexes the next committed blocks that have decided batches.
     fn begin_indexing(&mut self) -> Option<Job> {
         // The body is written with the batch, and may have been forgotten since that was derived.
-        let is_whole = |id| self.tree.get(id).is_some_and(|node| node.contents().is_complete());
+        let whole = |id| self.tree.get(id).map(Node::contents).filter(|it| it.is_whole());
         let decided = self.committed().iter().take(self.ahead.batches().len());
         let next = decided.skip(self.ahead.given_to_index()).take(JOB_BLOCKS);
-        let count = next.take_while(|id| is_whole(id) && self.may_derive(id.height)).count();
-        self.ahead.begin_indexing(&self.log, count)
+        let blocks =
+            Vec::from_iter(next.take_while(|id| self.may_derive(id.height)).map_while(whole));
+        self.ahead.begin_indexing(&self.log, &blocks)
     }
 
     /// A member that started midway derives nothing up to its floor (R4), and none derives while
@@ -199,8 +202,8 @@ impl Safety {
         assert!(self.committed().front() == Some(&id), "only a committed block is indexed (C2)");
         self.writes.keep(ChainLink::new(derived.batch(), self.log.last()));
         self.log.append(&indexed);
-        let (batch, source) = (derived.batch().clone(), derived.source().clone());
         let checkpoint = derived.checkpoint().clone();
+        let (batch, source) = indexed.into_batch();
         self.extend_chain(&batch.header, &checkpoint)?;
         self.write_body(id);
         // Others may have lacked only this early share, which does not wait for the log (C8).

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use larkspur_chain::{IdIndex, Record, Source};
+use larkspur_chain::{BareEntries, IdIndex, Record, Source};
 use larkspur_proof::{Batch, Entries, Height, Position, Round, Transaction, fixtures::Log};
 use larkspur_store::{Error, Options, Store};
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
@@ -70,11 +70,14 @@ fn many_ids_at_once_are_found_in_memory_and_in_runs_and_looking_claims_none() {
     assert_eq!(store.ids.are_known(&ids), Ok(vec![true, false, false]));
 
     let entries = Entries::new(vec![in_run.clone(), late.clone(), live.clone()], vec![0]);
-    assert_eq!(store.ids.claim_all(first_index, &entries), Ok(true));
+    assert_eq!(store.ids.claim_all(first_index, &BareEntries::of(&entries)), Ok(true));
     assert_eq!(store.ids.are_known(&ids), Ok(vec![true; 3]));
     assert_eq!(store.ids.get(live.id()).unwrap(), Some(first_index + 2));
     for known in [in_run, late, live] {
-        assert_eq!(store.ids.claim_all(0, &Entries::new(vec![known], Vec::new())), Ok(false));
+        assert_eq!(
+            store.ids.claim_all(0, &BareEntries::of(&Entries::new(vec![known], Vec::new()))),
+            Ok(false)
+        );
     }
 }
 

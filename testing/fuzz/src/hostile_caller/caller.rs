@@ -421,12 +421,12 @@ impl Caller {
         for (nth, derived) in ahead.iter().enumerate() {
             if known.get(nth).is_none_or(|known| !Arc::ptr_eq(known, derived)) {
                 self.oracle.judge_derived(derived.batch().header.height, &self.disk);
-                self.batches.note_derived(derived.batch());
                 // Deriving it again, with no other thread and with the verdict, must give the same.
                 let state = derived.checkpoint().state.clone();
                 let id = state.ballot.block;
                 assert!(self.safety.undecided_lanes(id).is_empty(), "K2: a batch has no verdict");
                 let node = self.safety.tree().get(&id).expect("it has just been decided");
+                self.batches.note_derived(&derived.with_payloads(node.contents()).0);
                 let good = MemberSet(!node.bad_lanes().0);
                 let faults = std::mem::take(&mut *self.index_faults.lock());
                 let again = log.deriver(ahead[..nth].to_vec()).derive(node.contents(), state, good);

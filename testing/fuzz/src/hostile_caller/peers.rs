@@ -162,7 +162,7 @@ impl Proposal {
         let last = log.last().cloned().into_iter().collect();
         let (end, _) = Log::new(committee.clone(), Box::new(ids), None, last).ok()?;
         let derived = end.deriver(Vec::new()).derive(&contents, state, MemberSet(u128::MAX));
-        log.push(derived.ok()?.batch().clone());
+        log.push(derived.ok()?.with_payloads(&contents).0);
         Some(log)
     }
 }
