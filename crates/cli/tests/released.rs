@@ -1,8 +1,9 @@
-//! This build on the files that 0.2.0 wrote, which `testing/released/README.md` describes. Nothing
+//! This build on the files that releases since 0.2.0 wrote, which `testing/released/README.md` describes. Nothing
 //! here serves or waits, so it does not matter how long ago that was.
 
-use std::{fs, path::PathBuf, process::Command, sync::Arc, time::Duration};
+use std::{fs, future::ready, path::PathBuf, process::Command, sync::Arc, time::Duration};
 
+use larkspur_archive::{Access, Archive, Archives, Chunk, Location, PruningGate, Unneeded};
 use larkspur_follower::Follower;
 use larkspur_ledger::{Directories, Service, StandInBackend};
 use larkspur_member::{Config, KeyRing};
@@ -11,10 +12,13 @@ use larkspur_protocol::{Keys, Now, Replica, Setup, Verifier};
 use larkspur_store::{Options, Store};
 use serde_json::Value;
 use tempfile::TempDir;
+use tokio::sync::watch;
 
-const ARCHIVE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../testing/released/0.2.0.tar.xz");
+const ARCHIVES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../testing/released");
 /// The first so many lines of `confirmed` are settled. The ledger was down for the others.
 const SETTLED: usize = 43;
+const REPEATS: &str = "012e8f59610000003c00000001000001a2fe6dc355705dfbeeffe9c1e7dcc98116f015\
+                       6f4fa7c8e906f19cdcf8e65e3be4466885b500000000000003e80000000000000000";
 
 struct Released {
     dir: TempDir,
@@ -25,9 +29,9 @@ struct Released {
 }
 
 impl Released {
-    fn unpack() -> Self {
-        let dir = TempDir::new().unwrap();
-        let tar = Command::new("tar").args(["-xf", ARCHIVE]).current_dir(&dir).status();
+    fn unpack(release: &str) -> Self {
+        let (dir, archive) = (TempDir::new().unwrap(), format!("{ARCHIVES}/{release}.tar.xz"));
+        let tar = Command::new("tar").args(["-xf", &archive]).current_dir(&dir).status();
         assert!(tar.unwrap().success());
         let read = |name| fs::read_to_string(dir.path().join(name)).unwrap();
         let first = Arc::new(Committee::from_json(&read("committee.json")).unwrap());
@@ -59,6 +63,28 @@ impl Released {
         assert_eq!(store.writer.repairer().damage_found(), 0);
     }
 
+    fn open_ledger(&self, dir: &str) -> Service {
+        let config = larkspur_ledger::Config {
+            committee: self.first.clone(),
+            key: larkspur_ledger::load_key(&self.path("ledger/ledger.key")).unwrap(),
+            dirs: Directories::under(&self.path(dir)),
+            round_length: Duration::from_secs(1),
+            signing_delay: Duration::ZERO,
+            disowned_through: Round(0),
+            min_free_disk_bytes: 0,
+            tls: None,
+        };
+        Service::open(config).unwrap()
+    }
+
+    /// The only file in `dir` whose name begins with `prefix`.
+    fn find(&self, dir: &str, prefix: &str) -> PathBuf {
+        let names = fs::read_dir(self.path(dir)).unwrap().map(|it| it.unwrap().file_name());
+        let found = Vec::from_iter(names.filter(|it| it.to_str().unwrap().starts_with(prefix)));
+        assert_eq!(found.len(), 1, "{dir}/{prefix}");
+        self.path(dir).join(&found[0])
+    }
+
     /// Runs a command that needs no network, and returns its lines.
     fn run(&self, arguments: &str) -> Vec<Value> {
         let mut command = Command::new(env!("CARGO_BIN_EXE_larkspur"));
@@ -70,10 +96,33 @@ impl Released {
     }
 }
 
+/// Makes a test of each function for each release.
+macro_rules! for_each_release {
+    ($($test:ident),* $(,)?) => {$(
+        mod $test {
+            #[tokio::test]
+            async fn of_0_2_0() {
+                super::$test(&super::Released::unpack("0.2.0"));
+            }
+
+            #[tokio::test]
+            async fn of_4e01fe61() {
+                super::$test(&super::Released::unpack("4e01fe61"));
+            }
+        }
+    )*};
+}
+
+for_each_release!(
+    each_member_starts_its_replica_in_the_second_epoch_with_the_whole_log,
+    the_ledger_opens_and_both_of_its_stores_have_all_that_settled,
+    the_follower_opens_with_the_whole_log,
+    the_archive_and_the_files_that_users_keep_verify_from_the_first_committee_file,
+    a_receipt_of_a_later_epoch_verifies_by_the_first_committee_file,
+);
+
 /// Member 1 has rotated its keys.
-#[test]
-fn each_member_starts_its_replica_in_the_second_epoch_with_the_whole_log() {
-    let released = Released::unpack();
+fn each_member_starts_its_replica_in_the_second_epoch_with_the_whole_log(released: &Released) {
     let (first, newest) = (&released.first, released.known.newest());
     for me in first.ids() {
         let config = Config::load(&released.path(&format!("member-{me}/member.toml"))).unwrap();
@@ -107,29 +156,15 @@ fn each_member_starts_its_replica_in_the_second_epoch_with_the_whole_log() {
     }
 }
 
-#[test]
-fn the_ledger_opens_and_both_of_its_stores_have_all_that_settled() {
-    let released = Released::unpack();
-    let config = larkspur_ledger::Config {
-        committee: released.first.clone(),
-        key: larkspur_ledger::load_key(&released.path("ledger/ledger.key")).unwrap(),
-        dirs: Directories::under(&released.path("ledger")),
-        round_length: Duration::from_secs(1),
-        signing_delay: Duration::ZERO,
-        disowned_through: Round(0),
-        min_free_disk_bytes: 0,
-        tls: None,
-    };
-    drop(Service::open(config).unwrap());
+fn the_ledger_opens_and_both_of_its_stores_have_all_that_settled(released: &Released) {
+    drop(released.open_ledger("ledger"));
     for dir in ["ledger/data/batches", "ledger/data-mirror/batches"] {
         let store = Store::open(released.path(dir), released.first.clone(), Options::default());
         released.assert_holds(&store.unwrap(), SETTLED);
     }
 }
 
-#[tokio::test]
-async fn the_follower_opens_with_the_whole_log() {
-    let released = Released::unpack();
+fn the_follower_opens_with_the_whole_log(released: &Released) {
     let (first, dir) = (released.first.clone(), released.path("follower"));
     let store = Store::open(dir.join("log"), first.clone(), Options::default()).unwrap();
     released.assert_holds(&store, released.confirmed.len());
@@ -138,9 +173,9 @@ async fn the_follower_opens_with_the_whole_log() {
     assert!(follower.unwrap().alarms().borrow().is_empty());
 }
 
-#[test]
-fn the_archive_and_the_files_that_users_keep_verify_from_the_first_committee_file() {
-    let released = Released::unpack();
+fn the_archive_and_the_files_that_users_keep_verify_from_the_first_committee_file(
+    released: &Released,
+) {
     let report = released.run("archive verify archive --to 96").remove(0);
     let closed = released.known.last_closing().unwrap().header().height.0;
     assert!(report["settled_height"].as_u64() > Some(closed), "{report}");
@@ -155,10 +190,87 @@ fn the_archive_and_the_files_that_users_keep_verify_from_the_first_committee_fil
     assert_eq!(plan.verify(&released.first, 0).unwrap().file(), released.known.newest().file());
 }
 
-#[test]
-fn a_receipt_of_a_later_epoch_verifies_by_the_first_committee_file() {
-    let released = Released::unpack();
+fn a_receipt_of_a_later_epoch_verifies_by_the_first_committee_file(released: &Released) {
     let proofs = "--proof ordered.lksp --closing-proofs epochs.lkcp";
     released.run(&format!("receipt ordered.lkpc {proofs} --out new.json"));
     released.run("verify new.json receipt.json");
+}
+
+/// The ledger writes again what one directory lacks, from what it has decoded of the other's copy.
+#[test]
+fn a_backup_that_4e01fe61_restored_keeps_its_unplaced_rounds() {
+    let released = Released::unpack("4e01fe61");
+    let copies = ["data", "data-mirror"].map(|it| format!("ledger-restored/{it}/unplaced"));
+    let [kept, lost] = copies.map(|it| released.path(&it));
+    let written = fs::read(&kept).unwrap();
+    fs::remove_file(&lost).unwrap();
+    drop(released.open_ledger("ledger-restored"));
+    assert_eq!([kept, lost].map(|it| fs::read(it).unwrap()), [written.clone(), written]);
+}
+
+/// The network wrote none, as that takes a committee that fails to absorb a round. These bytes list one id.
+#[test]
+fn the_repeats_of_4e01fe61_are_kept() {
+    let released = Released::unpack("4e01fe61");
+    let written = hex::decode(REPEATS).unwrap();
+    fs::write(released.path("ledger/data/repeats"), &written).unwrap();
+    drop(released.open_ledger("ledger"));
+    assert_eq!(fs::read(released.path("ledger/data-mirror/repeats")).unwrap(), written);
+}
+
+#[test]
+fn the_run_note_of_4e01fe61_tells_an_old_copy_of_the_ledger() {
+    let released = Released::unpack("4e01fe61");
+    let note = released.find("notes", "larkspur-ledger-");
+    for (dir, is_old) in [("ledger", false), ("ledger-early", true)] {
+        drop(released.open_ledger(dir).with_run_note(&note).unwrap());
+        assert_eq!(released.path(dir).join("data/catching-up").exists(), is_old, "{dir}");
+    }
+}
+
+#[tokio::test]
+async fn a_member_of_4e01fe61_remembers_how_far_it_had_found_its_archive() {
+    let released = Released::unpack("4e01fe61");
+    let gate = PruningGate::new(true, drop).remembered_in(&released.path("member-0/data"));
+    for (oldest, first_unconfirmed) in [(66, Chunk(3)), (98, Chunk(3))] {
+        assert_eq!(gate.first_unconfirmed(Height(oldest)).await, first_unconfirmed);
+    }
+}
+
+#[tokio::test]
+async fn the_nodes_of_4e01fe61_prune_only_by_the_archive_that_they_have_seen() {
+    for node in ["member-0/data", "ledger/data"] {
+        let released = Released::unpack("4e01fe61");
+        let (own, place) = (released.path(node), released.path("archive"));
+        // The note is named after the archive's path, which was another then.
+        let hash = crc32fast::hash(place.as_os_str().as_encoded_bytes());
+        fs::rename(released.find(node, "archive-"), own.join(format!("archive-{hash:08x}")))
+            .unwrap();
+        let log =
+            Store::open(released.path("follower/log"), released.first.clone(), Options::default());
+        let reader = log.unwrap().reader;
+
+        let marker = fs::read(place.join("mounted")).unwrap();
+        for (marker, is_accepted) in [(&b"another 1000"[..], false), (&marker, true)] {
+            fs::write(place.join("mounted"), marker).unwrap();
+            let location = Location::Directory(place.clone());
+            let store = location.open(Access::Await, |_| None).unwrap();
+            let archive = Archive::new(store, released.known.clone());
+            let archives = Archives::from_iter([archive.remembered_in([&*own], &location)]);
+            let (sender, mut passed) = watch::channel(0);
+            let gate = PruningGate::new(true, move |it| _ = sender.send(it.before_log_time_ms));
+            let all = u64::MAX;
+            gate.release(Unneeded {
+                settled: Height(32),
+                before_log_time_ms: all,
+                before_expiry_ms: all,
+            });
+            let own_header = |height| ready(reader.header(height).unwrap());
+            let is_confirmed = tokio::select! {
+                never = gate.run((&archives, 1), || Height(1), own_header, |_| true) => match never {},
+                _ = passed.wait_for(|&ms| ms > 0 || gate.is_held_up()) => !gate.is_held_up(),
+            };
+            assert_eq!(is_confirmed, is_accepted, "{node}");
+        }
+    }
 }
