@@ -1,7 +1,7 @@
 use std::{env, path::PathBuf};
 
 use anyhow::Context;
-use larkspur_harness::{Topology, bench, cluster, faults};
+use larkspur_harness::{Topology, bench, cluster, faults, proxy::Packets};
 
 use crate::{
     common::{Output, ParameterArgs, Result},
@@ -22,6 +22,14 @@ pub struct Args {
     /// Round trips between regions: loopback, continent, world, or a square CSV table of milliseconds
     #[arg(long, default_value = "loopback")]
     topology: String,
+    /// Plays real packets with an MTU of 1,500, in a network namespace of its own. It needs root
+    // Gains TCP's slow start and congestion control, which the proxy hides. Off because it needs
+    // root and more CPU. Turn it on for any question about links (journal 2544).
+    #[arg(long)]
+    packets: bool,
+    /// Loses this share of the packets between members, each way. It implies --packets
+    #[arg(long, value_name = "PERCENT")]
+    loss: Option<f64>,
     /// Works in a new directory inside this one [default: the temporary directory]
     #[arg(long)]
     dir: Option<PathBuf>,
@@ -46,9 +54,16 @@ pub struct Args {
     parameters: ParameterArgs,
 }
 
+pub fn run(args: Args, output: Output) -> Result {
+    // Before the runtime starts its threads, as only later threads share the namespace.
+    let loss_percent = args.loss.or(args.packets.then_some(0.0));
+    let packets = loss_percent.map(Packets::in_new_namespace).transpose()?;
+    measure(args, packets, output)
+}
+
 // More threads would only wake one another, on cores that the members need.
 #[tokio::main(worker_threads = 6)]
-pub async fn run(args: Args, output: Output) -> Result {
+async fn measure(args: Args, packets: Option<Packets>, output: Output) -> Result {
     trial::require_new(args.history.iter().chain(&args.report))?;
     let Args { members, run, history, .. } = args;
     if run.wants_attack_list() {
@@ -72,6 +87,7 @@ pub async fn run(args: Args, output: Output) -> Result {
         dir: cluster::Options::fresh_dir_in(&args.dir.unwrap_or_else(env::temp_dir)),
         keep: run.keep,
         anvil,
+        packets,
         ..cluster::Options::new(run.binary()?, members)
     };
     let (down, down_region, ahead_mib) = (run.down, run.down_region, args.load.ahead_mib);

@@ -14,6 +14,7 @@ use larkspur_client::Outcome;
 use larkspur_harness::{
     cluster::{Cluster, Options},
     history::{self, Record},
+    proxy::Packets,
 };
 use larkspur_proof::{MemberSet, SecretKey};
 use serde_json::{Value, json};
@@ -106,6 +107,51 @@ fn bench_plays_every_kind_of_row_and_every_fault_and_no_promise_is_broken() {
     assert_eq!(report["faults"].as_array().unwrap().len(), 11);
     assert_eq!(report["unexpected_exits"], json!([]));
     assert_eq!(files_in(dir.path()), 3, "only the two inputs and the report are left");
+}
+
+/// Runs `bench` with four members and these faults. Returns its report.
+fn bench_with(faults: &str, flags: &str) -> Value {
+    let dir = tempfile::tempdir().unwrap();
+    fs::write(dir.path().join("faults.csv"), faults).unwrap();
+    let arguments = format!(
+        "bench --members 4 --rate 500 --seconds 6 --round-seconds 1 --faults faults.csv {flags}"
+    );
+    let report = finish(start(dir.path(), &arguments), 0);
+    assert!(report["confirmed"] != 0 && report["settled"] == report["confirmed"], "{report}");
+    report
+}
+
+#[test]
+fn a_slow_member_is_not_faulty_so_it_excuses_no_window() {
+    let faults = "0,slow_cpu,leader,50\n0,cap_link,all,50\n3000,slow_cpu,leader,100\n";
+    let report = bench_with(faults, "--down 1");
+    let hit = |row: usize| report["faults"][row]["members"].as_array().unwrap();
+    assert!(hit(0).len() == 1 && hit(2) == hit(0), "{report}");
+    assert!(report["windows"].as_array().unwrap().iter().all(|it| it["beyond_f"] == false));
+}
+
+#[test]
+fn the_time_table_names_a_member_that_lagged_and_the_fault_that_hit_it() {
+    let table = &bench_with("500,pause,2\n5500,resume,2\n", "")["time_table"];
+    let rows = table["rows"].as_array().unwrap();
+    for group in ["process", "threads", "log"] {
+        assert!(rows.iter().any(|row| row["group"] == group), "{table}");
+    }
+    let laggard = &table["laggards"][0];
+    assert!(laggard["member"] == 2 && laggard["faults"][0] == "500,pause,2,", "{table}");
+    assert!(table["members"] == 4 && table["ledger"] != json!([]), "{table}");
+}
+
+#[test]
+fn bench_plays_real_packets_and_loses_some() {
+    let probe = std::thread::spawn(|| Packets::in_new_namespace(0.0).map(drop));
+    if let Err(why) = probe.join().unwrap() {
+        return eprintln!("this host plays no packets: {why}");
+    }
+    let report = bench_with("1000,partition,3\n2000,heal\n", "--topology continent --loss 0.5");
+    for fate in ["delivered", "lost", "dropped"] {
+        assert!(report["packets"][fate].as_u64().unwrap() > 0, "{report}");
+    }
 }
 
 /// The other three members are a quorum, so no client notices.

@@ -16,6 +16,8 @@ mod on_host;
 mod play;
 mod process;
 mod server;
+mod shaping;
+mod throttle;
 
 use std::{
     collections::BTreeMap,
@@ -33,6 +35,7 @@ use larkspur_ethereum::{Account, Ethereum};
 use larkspur_proof::{Committee, MemberId, MemberSet, Parameters};
 pub use on_host::HostOptions;
 pub use process::Usage;
+pub(crate) use process::run;
 use tempfile::TempDir;
 
 use self::{
@@ -47,6 +50,7 @@ use crate::{
     error::{Doing, failed},
     events::{EventLog, Node, What},
     layout::{Layout, Plan, Setting},
+    proxy::{PacketCounts, Packets},
 };
 
 /// What cluster to start.
@@ -74,6 +78,10 @@ pub struct Options {
     pub topology: Topology,
     /// Sends members' traffic through the proxy even without delays, so that it can be cut.
     pub cuttable: bool,
+    /// Sends all traffic through the proxy, so that links can be capped.
+    pub may_cap_links: bool,
+    /// Carries single packets in place of streams.
+    pub packets: Option<Packets>,
     /// How many times members can be replaced. Ports and routes are set aside for each.
     pub replacements: usize,
     /// About how much clients will send, by which the proxy gets its threads.
@@ -104,6 +112,8 @@ impl Options {
             settings: Vec::new(),
             topology: Topology::default(),
             cuttable: false,
+            may_cap_links: false,
+            packets: None,
             replacements: 0,
             load_bytes_per_s: 0,
             may_lose_power: MemberSet::default(),
@@ -124,6 +134,8 @@ impl Options {
             return Ok(None);
         } else if !self.attackers.command.is_empty() {
             return Err(Error::Input("attackers run only with the stand-in ledger".into()));
+        } else if self.packets.is_some() {
+            return Err(Error::Input("real packets reach only the stand-in ledger".into()));
         }
         let seconds = u32::try_from(self.round.as_secs()).ok().and_then(NonZero::new);
         let whole = seconds.filter(|_| self.round.subsec_nanos() == 0);
@@ -272,7 +284,7 @@ impl Cluster {
     }
 
     /// Whether the whole network is on this machine.
-    fn is_whole(&self) -> bool {
+    pub(crate) fn is_whole(&self) -> bool {
         self.network.is_some()
     }
 
@@ -331,6 +343,11 @@ impl Cluster {
     /// A member's process number, while it runs.
     pub fn pid(&self, member: MemberId) -> Option<u32> {
         self.servers.get(&Node::Member(member))?.process.pid()
+    }
+
+    /// What has become of the packets so far, if it plays real ones.
+    pub fn packet_counts(&self) -> Option<PacketCounts> {
+        self.network.as_ref()?.packet_counts()
     }
 
     /// Whether a power loss drops this member's unsynced writes.

@@ -133,14 +133,15 @@ pub struct Played {
     pub in_flight: Option<u64>,
 }
 
-/// What an honest member used during the load.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+/// What an honest member or the ledger used during the load.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Measured {
     /// User and system time.
     pub cpu_us: u64,
     /// Its peak memory so far.
     pub max_rss_kib: u64,
     /// How much each counter of `/metrics` rose. `None` if it did not run all the time.
+    /// The ledger's are not read, so it has an empty map.
     pub counters: Option<BTreeMap<String, f64>>,
     /// How long it was measured for.
     #[serde(default)]
@@ -148,6 +149,52 @@ pub struct Measured {
     /// By the threads' names.
     #[serde(default)]
     pub threads: BTreeMap<String, ThreadUsage>,
+    /// What it wrote to disks, if it ran all the time and the kernel counts that.
+    pub written_bytes: Option<u64>,
+    /// Its whole machine. Where all processes share one, only the ledger has this.
+    pub machine: Option<MachineUsage>,
+    /// Milliseconds from the start of the load, each with the height that a member had certified.
+    #[serde(default)]
+    pub heights: Vec<(u64, u64)>,
+}
+
+impl Measured {
+    pub(crate) fn ran_throughout(&self) -> bool {
+        self.counters.is_some() && self.for_us > 0
+    }
+
+    /// Microseconds as a share of the time. It also turns bytes into MB/s.
+    pub(crate) fn share(&self, us: u64) -> f64 {
+        us as f64 / self.for_us.max(1) as f64
+    }
+
+    pub(crate) fn waited_us(&self) -> u64 {
+        self.threads.values().map(|it| it.waited_us).sum()
+    }
+
+    /// Its name, and how long it ran.
+    pub(crate) fn busiest_thread(&self) -> Option<(&str, u64)> {
+        self.threads.iter().map(|(name, it)| (&**name, it.busiest_us)).max_by_key(|&(_, us)| us)
+    }
+}
+
+/// What a machine did during the load. The times are sums over the cores that the runner may use.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct MachineUsage {
+    /// In any process, or in the kernel.
+    pub busy_us: u64,
+    /// With nothing to run.
+    pub idle_us: u64,
+    /// Taken by a hypervisor.
+    pub stolen_us: u64,
+    /// By the busiest network device but loopback.
+    pub received_bytes: u64,
+    /// The same.
+    pub sent_bytes: u64,
+    /// By the busiest disk.
+    pub written_bytes: u64,
+    /// How long the busiest disk had work.
+    pub disk_busy_us: u64,
 }
 
 /// What a member's threads of one name used.

@@ -44,6 +44,10 @@ pub enum Action {
     FreeDisk,
     /// Sets the targets' wall clocks this many milliseconds ahead of the true time.
     SkewClock(i64),
+    /// Lets the targets run for only this percentage of the time, also after a restart. 100 ends it.
+    SlowCpu(u8),
+    /// Caps the targets' links at this many Mbit/s in each direction. 0 ends it.
+    CapLink(u32),
     /// Marks the start of a fault of this name, which something other than the runner causes.
     External(&'static str),
     /// Marks its end.
@@ -59,9 +63,11 @@ pub enum Action {
 }
 
 const SKEW_CLOCK: &str = "skew_clock";
+const SLOW_CPU: &str = "slow_cpu";
+const CAP_LINK: &str = "cap_link";
 const WITH_LEADER: &str = "with_leader";
 
-/// Each action but `skew_clock`, with its `action` and `arg` in a fault file.
+/// Each action that takes no number, with its `action` and `arg` in a fault file.
 const SPELLINGS: &[(Action, &str, &str)] = &[
     (Action::Kill, "kill", ""),
     (Action::PowerLoss, "kill", "power_loss"),
@@ -93,16 +99,21 @@ const SPELLINGS: &[(Action, &str, &str)] = &[
 
 impl Action {
     fn named(name: &str, arg: &str) -> Option<Self> {
-        if name == SKEW_CLOCK {
-            return arg.parse::<i32>().ok().map(|ms| Self::SkewClock(ms.into()));
+        match name {
+            SKEW_CLOCK => arg.parse::<i32>().ok().map(|ms| Self::SkewClock(ms.into())),
+            SLOW_CPU => arg.parse().ok().filter(|it| (1..=100).contains(it)).map(Self::SlowCpu),
+            CAP_LINK => arg.parse().ok().map(Self::CapLink),
+            _ => SPELLINGS.iter().find(|it| (it.1, it.2) == (name, arg)).map(|it| it.0),
         }
-        SPELLINGS.iter().find(|entry| (entry.1, entry.2) == (name, arg)).map(|entry| entry.0)
     }
 
     /// Its `action` and `arg` in a fault file.
     fn spelling(self) -> (&'static str, String) {
-        if let Self::SkewClock(ms) = self {
-            return (SKEW_CLOCK, ms.to_string());
+        match self {
+            Self::SkewClock(ms) => return (SKEW_CLOCK, ms.to_string()),
+            Self::SlowCpu(percent) => return (SLOW_CPU, percent.to_string()),
+            Self::CapLink(mbit_per_s) => return (CAP_LINK, mbit_per_s.to_string()),
+            _ => {}
         }
         let entry = SPELLINGS.iter().find(|(action, ..)| *action == self);
         entry.map(|&(_, name, arg)| (name, arg.to_owned())).expect("every action is listed")
@@ -125,13 +136,21 @@ impl Action {
         matches!(self, Self::Replace | Self::Rotate)
     }
 
+    /// Whether it only changes a member's speed. A slow member is not faulty, so it excuses nothing.
+    pub(crate) fn changes_speed(self) -> bool {
+        matches!(self, Self::SlowCpu(_) | Self::CapLink(_))
+    }
+
     pub(crate) fn has_target(self) -> bool {
         !(self.is_of_ledger() || matches!(self, Self::Heal | Self::External(_) | Self::ExternalEnd))
     }
 
     fn may_hit_ledger(self) -> bool {
         use Action::*;
-        matches!(self, Kill | Restart | Pause | Resume | FillDisk | FreeDisk)
+        matches!(
+            self,
+            Kill | Restart | Pause | Resume | FillDisk | FreeDisk | SlowCpu(_) | CapLink(_)
+        )
     }
 
     /// Whether it ends a fault, instead of starting one.
@@ -139,6 +158,7 @@ impl Action {
         use Action::*;
         let restarts = matches!(self, Restart | RestartAfterPowerLoss);
         restarts
+            || matches!(self, SlowCpu(100) | CapLink(0))
             || matches!(self, Resume | Heal | FreeDisk | SkewClock(0) | LedgerResume | ExternalEnd)
     }
 
@@ -282,6 +302,18 @@ mod tests {
     fn every_kind_of_target_and_a_skew_read_back_as_they_are_written() {
         for line in ["1,pause,0 3 with_leader,", "2,fill_disk,ledger,", "3,skew_clock,all,-4000"] {
             assert_eq!(parse_line(line, 4).unwrap().to_string(), line);
+        }
+    }
+
+    #[test]
+    fn a_speed_reads_back_as_it_is_written_and_must_be_in_range() {
+        for line in ["1,slow_cpu,leader,50", "2,slow_cpu,ledger,100", "3,cap_link,1 2,250"] {
+            assert_eq!(parse_line(line, 4).unwrap().to_string(), line);
+        }
+        for bad in
+            ["slow_cpu,1,0", "slow_cpu,1,101", "slow_cpu,1,0.5", "cap_link,1,", "cap_link,1,-1"]
+        {
+            assert!(parse_line(&format!("1,{bad}"), 4).is_err(), "{bad}");
         }
     }
 

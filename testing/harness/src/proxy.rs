@@ -1,10 +1,13 @@
-//! A TCP proxy that delays traffic and cuts it, so that members need no code for either.
+//! A TCP proxy that delays, caps and cuts traffic, so that members need no code for that. With
+//! [`Packets`], the same routes carry single packets instead, and can lose them.
 //!
 //! A few threads each own some routes. While any of a thread's data is being held back, it works
 //! in short ticks instead of waking for every message: one system call then moves all that has
 //! gathered on a connection, and senders do not pay for waking it.
 
+mod bandwidth;
 mod link;
+mod packets;
 #[cfg(test)]
 mod tests;
 
@@ -19,8 +22,10 @@ use std::{
     time::Duration,
 };
 
+pub(crate) use bandwidth::{Bandwidth, QUEUE_TIME};
 use link::Link;
 use mio::{Events, Interest, Poll, Token, net::TcpListener};
+pub use packets::{PacketCounts, Packets};
 use slab::Slab;
 
 use crate::{Error, error::Doing};
@@ -33,11 +38,13 @@ const IDLE_TICK: Duration = Duration::from_millis(10);
 /// its routes beyond what was asked, so there are enough threads for each to be mostly idle.
 const MAX_THREADS: usize = 16;
 const THREAD_BYTES_PER_S: u64 = 200 << 20;
+/// Each packet costs two system calls.
+const THREAD_PACKET_BYTES_PER_S: u64 = 40 << 20;
 /// Listeners' tokens start here. Below it, link `n` has the tokens `2n` and `2n + 1`.
 const FIRST_LISTENER: usize = usize::MAX / 2;
 
 /// Enough for 200 MB/s on one connection with a delay of 40 ms.
-pub(crate) const MAX_HELD_BYTES: usize = 8 << 20;
+const MAX_HELD_BYTES: usize = 8 << 20;
 
 /// Delays connections to `to` by `round_trip`, and returns the address to connect to instead.
 ///
@@ -48,8 +55,8 @@ pub fn distant(
     round_trip: Duration,
     window_bytes: usize,
 ) -> Result<(SocketAddr, Proxy), Error> {
-    let (mut routes, delays) = (Routes::default(), [round_trip / 2; 2]);
-    let route = Route { to, delays, max_held_bytes: window_bytes / 2, cut: Cut::default() };
+    let (mut routes, delays) = (Routes::new(None), [round_trip / 2; 2]);
+    let route = Route { max_held_bytes: window_bytes / 2, ..Route::new(to, delays) };
     Ok((routes.add(route)?, routes.serve(0)?))
 }
 
@@ -76,38 +83,75 @@ pub(crate) struct Route {
     /// A flow that holds this much stops reading, so the sender feels TCP's own backpressure.
     pub max_held_bytes: usize,
     pub cut: Cut,
+    /// The caller's, and that of `to`.
+    pub links: [Bandwidth; 2],
+    /// The share of packets that is lost, each way. A stream loses nothing.
+    pub loss: f64,
 }
 
-/// Routes that are listening and not yet served.
-#[derive(Default)]
-pub(crate) struct Routes(Vec<(TcpListener, Route)>);
+impl Route {
+    pub(crate) fn new(to: SocketAddr, delays: [Duration; 2]) -> Self {
+        let (cut, links) = Default::default();
+        Self { to, delays, max_held_bytes: MAX_HELD_BYTES, cut, links, loss: 0.0 }
+    }
+}
+
+/// Routes that have their addresses and are not yet served.
+pub(crate) enum Routes {
+    Streams(Vec<(TcpListener, Route)>),
+    Packets(Vec<Route>),
+}
 
 impl Routes {
+    pub(crate) fn new(packets: Option<Packets>) -> Self {
+        packets.map_or(Self::Streams(Vec::new()), |_| Self::Packets(Vec::new()))
+    }
+
     /// Returns the address to connect to instead of `route.to`.
     pub(crate) fn add(&mut self, route: Route) -> Result<SocketAddr, Error> {
-        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0).into());
-        let listener = listener.doing("open a port for the proxy")?;
-        let address = listener.local_addr().doing("open a port for the proxy")?;
-        self.0.push((listener, route));
-        Ok(address)
+        match self {
+            Self::Streams(routes) => {
+                let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0).into());
+                let listener = listener.doing("open a port for the proxy")?;
+                let address = listener.local_addr().doing("open a port for the proxy")?;
+                routes.push((listener, route));
+                Ok(address)
+            }
+            Self::Packets(routes) => {
+                let address = packets::address_of(routes.len(), route.to);
+                routes.push(route);
+                Ok(address)
+            }
+        }
     }
 
     /// `bytes_per_s` is about what all routes together will carry.
-    pub(crate) fn serve(mut self, bytes_per_s: u64) -> Result<Proxy, Error> {
-        let cores = thread::available_parallelism().map_or(1, usize::from);
-        let wanted =
-            self.0.len().div_ceil(32).max(bytes_per_s.div_ceil(THREAD_BYTES_PER_S) as usize);
-        let threads = cores.div_ceil(2).min(MAX_THREADS).min(wanted);
-        let mut proxy = Proxy { stop: Arc::default(), threads: Vec::new() };
-        for left in (1..=threads).rev() {
-            // Dealt out like cards, since busy routes tend to be neighbours.
-            let mut place = 0..;
-            let routes = self.0.extract_if(.., |_| place.next().is_some_and(|n| n % left == 0));
-            let worker = Worker::new(routes.collect()).doing("start the proxy")?;
-            let stop = proxy.stop.clone();
-            let thread =
-                thread::Builder::new().name("proxy".into()).spawn(move || worker.run(&stop));
-            proxy.threads.push(thread.doing("start the proxy")?);
+    pub(crate) fn serve(self, bytes_per_s: u64) -> Result<Proxy, Error> {
+        let threads_for = |routes: usize, thread_bytes_per_s| {
+            let cores = thread::available_parallelism().map_or(1, usize::from);
+            let wanted = routes.div_ceil(32).max(bytes_per_s.div_ceil(thread_bytes_per_s) as usize);
+            cores.div_ceil(2).min(MAX_THREADS).min(wanted)
+        };
+        let mut proxy = Proxy { stop: Arc::default(), threads: Vec::new(), counters: None };
+        match self {
+            Self::Streams(mut all) => {
+                for left in (1..=threads_for(all.len(), THREAD_BYTES_PER_S)).rev() {
+                    // Dealt out like cards, since busy routes tend to be neighbours.
+                    let mut place = 0..;
+                    let routes =
+                        all.extract_if(.., |_| place.next().is_some_and(|n| n % left == 0));
+                    let worker = Worker::new(routes.collect()).doing("start the proxy")?;
+                    proxy.spawn(|stop| worker.run(stop))?;
+                }
+            }
+            Self::Packets(routes) => {
+                let threads = threads_for(routes.len(), THREAD_PACKET_BYTES_PER_S);
+                for nth in 0..threads {
+                    let counters = proxy.counters.get_or_insert_default().clone();
+                    let switch = packets::Switch::new(&routes, nth, threads, counters)?;
+                    proxy.spawn(|stop| switch.run(stop))?;
+                }
+            }
         }
         Ok(proxy)
     }
@@ -117,6 +161,21 @@ impl Routes {
 pub struct Proxy {
     stop: Arc<AtomicBool>,
     threads: Vec<JoinHandle<()>>,
+    counters: Option<Arc<packets::Counters>>,
+}
+
+impl Proxy {
+    fn spawn(&mut self, work: impl FnOnce(&AtomicBool) + Send + 'static) -> Result<(), Error> {
+        let stop = self.stop.clone();
+        let thread = thread::Builder::new().name("proxy".into()).spawn(move || work(&stop));
+        self.threads.push(thread.doing("start the proxy")?);
+        Ok(())
+    }
+
+    /// `None` if it carries streams.
+    pub(crate) fn packet_counts(&self) -> Option<PacketCounts> {
+        self.counters.as_ref().map(|it| it.read())
+    }
 }
 
 impl Drop for Proxy {

@@ -1,12 +1,14 @@
 //! A run's figures and broken promises, for programs as JSON and for people as text.
 
 mod cluster;
+mod lag;
 mod latencies;
 mod processes;
 mod stages;
 mod tally;
 mod text;
 mod threads;
+mod time_table;
 mod timeline;
 mod violations;
 
@@ -20,6 +22,7 @@ pub use stages::StagesMs;
 use tally::Span;
 pub use tally::{Counts, Tally};
 pub use threads::ThreadLoad;
+pub use time_table::{Laggard, LedgerRow, Row, TimeTable};
 pub use violations::Promise;
 pub(crate) use violations::Violations;
 

@@ -3,6 +3,8 @@
 //! This is the only fault runner. `bench` gives it a cluster with every process in it, and `host`
 //! gives it a cluster with one.
 
+mod heights;
+mod machine;
 mod meter;
 mod threads;
 
@@ -14,11 +16,12 @@ use std::{
 use larkspur_proof::MemberSet;
 use tokio::time::{Instant, sleep, sleep_until};
 
+use self::heights::Heights;
 pub(crate) use self::meter::Meter;
 use crate::{
     Error,
     cluster::Cluster,
-    events::{self, Event, Plan, Played, What},
+    events::{self, Event, Measured, Plan, Played, What},
     faults::Fault,
     load::{self, InFlight},
 };
@@ -71,6 +74,7 @@ impl<'a> Runner<'a> {
         load: impl Future<Output = Result<(), Error>>,
     ) -> Result<Meter, Error> {
         let (mut load, mut after, mut row) = (pin!(load), None, self.first_unplayed_row());
+        let mut heights = Heights::watch(self.cluster.apis(), self.start);
         loop {
             let due = self.faults.get(row).map(|it| self.start + Duration::from_millis(it.at_ms));
             if let Some(after) = after.take_if(|_| due.is_none()) {
@@ -85,8 +89,12 @@ impl<'a> Runner<'a> {
             match self.watch_during(next).await? {
                 Some(ended) => {
                     ended?;
+                    let mut heights = heights.finish().await;
                     let meter = Meter::read(&mut self.cluster).await;
                     for (node, measured) in meter.since(before) {
+                        let heights = node.member().and_then(|id| heights.remove(&id));
+                        let measured =
+                            Measured { heights: heights.unwrap_or_default(), ..measured };
                         self.cluster.log.note(node, What::Measured(measured));
                     }
                     after = Some(meter);

@@ -1,5 +1,5 @@
-//! Faults that change a whole machine: its routes, its clock and its free disk space. They need
-//! root, and a machine that is used for nothing else.
+//! Faults that change a whole machine: its routes, its bandwidth, its clock and its free disk space.
+//! They need root, and a machine that is used for nothing else.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -18,7 +18,7 @@ use rustix::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::process::run;
+use super::{process::run, shaping::Shaping};
 use crate::{
     Error,
     error::{Doing, failed},
@@ -39,6 +39,7 @@ pub(super) struct Machine {
 struct Changes {
     skew_ms: i64,
     blackholes: BTreeSet<IpAddr>,
+    shaping: Option<Shaping>,
 }
 
 impl Machine {
@@ -63,7 +64,25 @@ impl Machine {
     fn undo(&mut self) -> Result<(), Error> {
         self.set_skew(0)?;
         self.drop_packets_to(|_| false)?;
+        // A power cut has removed any cap by itself.
+        if let Err(error) = self.cap_link(0) {
+            tracing::warn!(%error, "a cap on this machine's link could not be removed");
+        }
         self.free_disk()
+    }
+
+    /// Caps the device through which the other nodes are reached. 0 lifts the cap.
+    pub(super) fn cap_link(&mut self, mbit_per_s: u32) -> Result<(), Error> {
+        if let Some(shaping) = self.changes.shaping.take() {
+            shaping.undo().and(self.save())?;
+        }
+        if mbit_per_s == 0 {
+            return Ok(());
+        }
+        let peer = self.addresses.values().find(|it| !self.changes.blackholes.contains(it));
+        let &peer = peer.ok_or(Error::Input("a muted member's link cannot be capped".into()))?;
+        let applied = self.changes.shaping.insert(Shaping::towards(peer)?).apply(mbit_per_s);
+        applied.and(self.save())
     }
 
     /// Silently drops all that is sent to the nodes for which `is_dropped` holds, and nothing else.

@@ -13,8 +13,9 @@ use super::Options;
 use crate::{
     Error, Topology,
     error::Doing,
+    events::Node,
     layout::{Endpoints, Setting},
-    proxy::{Cut, Proxy, Route, Routes},
+    proxy::{Bandwidth, Cut, PacketCounts, Packets, Proxy, Route, Routes},
 };
 
 pub(super) fn local(port: u16) -> SocketAddr {
@@ -62,6 +63,8 @@ pub(super) struct Network {
     pub clients: Vec<larkspur_client::Options>,
     peer_cuts: BTreeMap<(MemberId, MemberId), Cut>,
     ledger_cuts: BTreeMap<MemberId, Cut>,
+    /// Empty unless all traffic passes the proxy.
+    links: BTreeMap<Node, Bandwidth>,
     proxy: Option<Proxy>,
     _reserved: Reserved,
 }
@@ -79,11 +82,12 @@ impl Network {
         let mut reserved = Reserved::default();
         let base = options.base_port.unwrap_or_default();
         let mut reserve = |port| reserved.add(options.base_port.map_or(0, |_| port));
+        let host = options.packets.map_or(Ipv4Addr::LOCALHOST, |_| Packets::HOST);
         let (ledger, ledger_admin) =
-            (local(reserve(base)?), local(reserve(base.saturating_add(1))?));
+            ((host, reserve(base)?).into(), local(reserve(base.saturating_add(1))?));
         let mut machine = |member, replacement: usize| {
             let base = base.saturating_add(Endpoints::PORTS.saturating_mul(replacement as u16));
-            let mut endpoints = Endpoints::numbered("127.0.0.1", base, member);
+            let mut endpoints = Endpoints::numbered(&host.to_string(), base, member);
             for port in
                 [&mut endpoints.peer_port, &mut endpoints.api_port, &mut endpoints.admin_port]
             {
@@ -102,6 +106,9 @@ impl Network {
         }
         let clients = vec![larkspur_client::Options::default(); options.topology.regions()];
         let (peer_cuts, ledger_cuts, proxy) = Default::default();
+        let routes_all =
+            options.topology.has_delays() || options.may_cap_links || options.packets.is_some();
+        let nodes = options.ids().map(Node::Member).chain([Node::Ledger]).filter(|_| routes_all);
         let mut network = Self {
             ledger,
             ledger_admin,
@@ -110,13 +117,14 @@ impl Network {
             clients,
             peer_cuts,
             ledger_cuts,
+            links: nodes.map(|node| (node, Bandwidth::default())).collect(),
             proxy,
             _reserved: reserved,
         };
-        if options.cuttable || options.topology.has_delays() {
-            let mut routes = Routes::default();
+        if options.cuttable || routes_all {
+            let mut routes = Routes::new(options.packets);
             network.route_members(options, node, &mut routes)?;
-            if options.topology.has_delays() {
+            if routes_all {
                 network.route_clients(options, &mut routes)?;
             }
             // Each transaction goes from its client to every member, and to the ledger.
@@ -132,13 +140,16 @@ impl Network {
         node: Option<SocketAddr>,
         routes: &mut Routes,
     ) -> Result<(), Error> {
-        let topology = &options.topology;
+        let (topology, loss) = (&options.topology, options.packets.map_or(0.0, |it| it.loss));
         for from in options.ids() {
-            let (region, mut settings) = (topology.region_of(from), Vec::new());
+            let (caller, mut settings) = (self.end(topology, Node::Member(from)), Vec::new());
             // The lower-numbered member dials the higher.
             for to in options.ids().filter(|&to| to > from) {
                 let address = local(self.members[to.index()].0.peer_port);
-                let route = route(topology, region, topology.region_of(to), address);
+                let route = Route {
+                    loss,
+                    ..route(topology, &caller, &self.end(topology, Node::Member(to)), address)
+                };
                 self.peer_cuts.insert((from, to), route.cut.clone());
                 for Spare { name, endpoints, .. } in self.spares.iter().filter(|it| it.member == to)
                 {
@@ -149,7 +160,7 @@ impl Network {
                 settings.push(Setting::new(&format!("dial.{to}"), routes.add(route)?.to_string()));
             }
             let (key, ledger) = node.map_or(("ledger_url", self.ledger), |it| ("ethereum_url", it));
-            let route = route(topology, region, Topology::LEDGER_REGION, ledger);
+            let route = route(topology, &caller, &self.end(topology, Node::Ledger), ledger);
             self.ledger_cuts.insert(from, route.cut.clone());
             settings.push(Setting::new(key, url(routes.add(route)?)));
             self.members[from.index()].1 = settings;
@@ -159,21 +170,42 @@ impl Network {
 
     fn route_clients(&mut self, options: &Options, routes: &mut Routes) -> Result<(), Error> {
         let topology = &options.topology;
-        for (region, client) in self.clients.iter_mut().enumerate() {
+        for region in 0..topology.regions() {
+            let (caller, mut client) =
+                ((region, Bandwidth::default()), self.clients[region].clone());
+            let mut url_to = |node, address| {
+                routes.add(route(topology, &caller, &self.end(topology, node), address)).map(url)
+            };
+            let api_of = |it: &Endpoints| SocketAddr::new(self.ledger.ip(), it.api_port);
             for (member, (endpoints, _)) in options.ids().zip(&self.members) {
-                let route =
-                    route(topology, region, topology.region_of(member), local(endpoints.api_port));
-                client.member_urls.insert(member, url(routes.add(route)?));
+                client.member_urls.insert(member, url_to(Node::Member(member), api_of(endpoints))?);
             }
             for Spare { member, endpoints, .. } in &self.spares {
-                let address = local(endpoints.api_port);
-                let route = route(topology, region, topology.region_of(*member), address);
-                client.later_urls.insert(url(address), url(routes.add(route)?));
+                let address = api_of(endpoints);
+                client.later_urls.insert(url(address), url_to(Node::Member(*member), address)?);
             }
-            let route = route(topology, region, Topology::LEDGER_REGION, self.ledger);
-            client.ledger_url = Some(url(routes.add(route)?));
+            client.ledger_url = Some(url_to(Node::Ledger, self.ledger)?);
+            self.clients[region] = client;
         }
         Ok(())
+    }
+
+    fn end(&self, topology: &Topology, node: Node) -> End {
+        let region = node.member().map_or(Topology::LEDGER_REGION, |id| topology.region_of(id));
+        (region, self.links.get(&node).cloned().unwrap_or_default())
+    }
+
+    /// 0 lifts the cap.
+    pub(super) fn cap_links(&self, nodes: &[Node], mbit_per_s: u32) -> Result<(), Error> {
+        if self.links.is_empty() && mbit_per_s > 0 {
+            return Err(Error::Input("only a cluster with `may_cap_links` can cap one".into()));
+        }
+        nodes.iter().filter_map(|node| self.links.get(node)).for_each(|it| it.set(mbit_per_s));
+        Ok(())
+    }
+
+    pub(super) fn packet_counts(&self) -> Option<PacketCounts> {
+        self.proxy.as_ref()?.packet_counts()
     }
 
     /// Cuts the links between those members for which `apart` holds, and restores all others.
@@ -200,7 +232,10 @@ impl Network {
     }
 }
 
-fn route(topology: &Topology, from: usize, to: usize, address: SocketAddr) -> Route {
-    let delays = [topology.delay(from, to), topology.delay(to, from)];
-    Route { to: address, delays, max_held_bytes: crate::proxy::MAX_HELD_BYTES, cut: Cut::default() }
+/// The region and the link of the machine at one end of a route.
+type End = (usize, Bandwidth);
+
+fn route(topology: &Topology, (from, near): &End, (to, far): &End, address: SocketAddr) -> Route {
+    let delays = [topology.delay(*from, *to), topology.delay(*to, *from)];
+    Route { links: [near.clone(), far.clone()], ..Route::new(address, delays) }
 }

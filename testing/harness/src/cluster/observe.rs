@@ -4,7 +4,10 @@ use std::{collections::BTreeMap, time::Duration};
 
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use hyper::Method;
-use larkspur_api::v1::{MemberStatus, StatusRequest};
+use larkspur_api::{
+    Channel,
+    v1::{MemberStatus, StatusRequest, member_client::MemberClient},
+};
 use larkspur_proof::{MemberId, MemberSet};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -236,13 +239,21 @@ impl Cluster {
 
     /// What each honest member has used so far.
     pub fn usage(&mut self) -> Vec<Usage> {
-        self.usage_by_member().into_values().collect()
+        let members = self.usage_by_node().into_iter().filter(|&(node, ..)| node != Node::Ledger);
+        members.map(|(.., usage)| usage).collect()
     }
 
-    pub(crate) fn usage_by_member(&mut self) -> BTreeMap<MemberId, Usage> {
-        let members = self.servers.iter_mut().filter_map(|(node, it)| Some((node.member()?, it)));
-        let honest = members.filter(|&(id, _)| !self.attackers.contains(id));
-        honest.map(|(id, server)| (id, server.process.usage())).collect()
+    /// The same with the ledger, and with the number of each process that runs.
+    pub(crate) fn usage_by_node(&mut self) -> Vec<(Node, Option<u32>, Usage)> {
+        let is_honest = |node: Node| node.member().is_none_or(|id| !self.attackers.contains(id));
+        let honest = self.servers.iter_mut().filter(|&(&node, _)| is_honest(node));
+        honest.map(|(&node, it)| (node, it.process.pid(), it.process.usage())).collect()
+    }
+
+    /// The client API of each honest member that is awake, not through the proxy.
+    pub(crate) fn apis(&self) -> Vec<(MemberId, MemberClient<Channel>)> {
+        let api = |id| Some((id, self.servers[&Node::Member(id)].api.clone()?));
+        self.awake_and_honest().iter().filter_map(api).collect()
     }
 
     /// The counters of each honest member that is awake and answers, by its process number, since

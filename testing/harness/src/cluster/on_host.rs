@@ -70,8 +70,9 @@ impl Cluster {
     pub(crate) fn on_host(options: &HostOptions, faults: &[Fault]) -> Result<Self, Error> {
         let (node, committee) =
             (options.node, Arc::new(Layout::at(&options.net).read_committee()?));
-        let needs_machine =
-            |it: &&Fault| it.action == Action::Partition || it.action.needs_machine();
+        let needs_machine = |it: &&Fault| {
+            matches!(it.action, Action::Partition | Action::CapLink(_)) || it.action.needs_machine()
+        };
         if let Some(fault) = faults.iter().find(needs_machine).filter(|_| !options.dedicated) {
             return Err(Error::Input(format!("the fault {fault} needs --dedicated")));
         }

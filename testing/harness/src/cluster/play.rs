@@ -64,7 +64,8 @@ impl Cluster {
         };
         let is_hit = |&node: &Node| is_named(node) && self.has_work_for(action, node);
         let nodes: Vec<_> = self.nodes().into_iter().filter(is_hit).collect();
-        if !action.undoes() && action != Action::Partition && !action.begins_epoch() {
+        let leaves_up = action.undoes() || action.begins_epoch() || action.changes_speed();
+        if !leaves_up && action != Action::Partition {
             nodes.iter().for_each(|&node| self.note_down(node, action));
         }
         match action {
@@ -85,7 +86,14 @@ impl Cluster {
                 self.start_nodes(&nodes)?;
             }
             Action::Pause => self.signal(&nodes, Signal::STOP),
-            Action::Resume => self.signal(&nodes, Signal::CONT),
+            Action::Resume => self.resume(&nodes)?,
+            Action::SlowCpu(percent) => {
+                nodes.iter().try_for_each(|&it| self.server(it).process.set_cpu_percent(percent))?
+            }
+            Action::CapLink(mbit_per_s) => match &self.network {
+                Some(network) => network.cap_links(&nodes, mbit_per_s)?,
+                None => self.machine()?.cap_link(mbit_per_s)?,
+            },
             Action::Wipe => self.restart_after(&nodes, Disk::wipe).await?,
             Action::SnapshotDisk => self.snapshot(&nodes).await?,
             Action::RollbackDisk => {
@@ -117,8 +125,8 @@ impl Cluster {
         self.kill(&[Node::Ledger]).await;
     }
 
-    /// Restores what settlement needs: the ledger, the network, and paused members. Those that
-    /// are down are started only if there is no quorum without them.
+    /// Restores what settlement needs: the ledger, the network, and paused or slowed members.
+    /// Those that are down are started only if there is no quorum without them.
     pub async fn heal_all(&mut self) -> Result<(), Error> {
         self.apply(Action::Resume, Target::Ledger).await?;
         self.start_ledger().await?;
@@ -127,6 +135,12 @@ impl Cluster {
         }
         for action in [Action::Heal, Action::Resume, Action::LedgerResume] {
             self.apply(action, Target::All).await?;
+        }
+        for target in [Target::All, Target::Ledger] {
+            self.apply(Action::SlowCpu(100), target).await?;
+            if self.is_whole() {
+                self.apply(Action::CapLink(0), target).await?;
+            }
         }
         if !self.has_quorum() {
             self.apply(Action::Restart, Target::All).await?;
@@ -220,6 +234,10 @@ impl Cluster {
         nodes.iter().for_each(|&node| self.server(node).process.signal(signal));
     }
 
+    fn resume(&mut self, nodes: &[Node]) -> Result<(), Error> {
+        nodes.iter().try_for_each(|&node| self.server(node).process.resume())
+    }
+
     async fn kill(&mut self, nodes: &[Node]) {
         // What a process has used can be read only while it lives.
         nodes.iter().for_each(|&node| _ = self.server(node).process.usage());
@@ -266,8 +284,7 @@ impl Cluster {
             sleep(POLL).await;
         }
         self.on_disks(nodes, Disk::snapshot).await?;
-        self.signal(&awake, Signal::CONT);
-        Ok(())
+        self.resume(&awake)
     }
 
     async fn on_disks(

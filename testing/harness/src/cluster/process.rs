@@ -11,6 +11,7 @@ use std::{
 
 use rustix::process::{Pid, Signal};
 
+use super::throttle::Throttle;
 use crate::{Error, error::Doing};
 
 const LOG_LINES_SHOWN: usize = 12;
@@ -47,11 +48,16 @@ impl Drop for ExitGuard {
 }
 
 /// Runs a system tool to its end.
-pub(super) fn run(command: &mut Command) -> Result<(), Error> {
+pub(crate) fn run(command: &mut Command) -> Result<(), Error> {
+    output_of(command).map(drop)
+}
+
+/// The same, and returns what it printed.
+pub(super) fn output_of(command: &mut Command) -> Result<Vec<u8>, Error> {
     let output = command.output().doing(&format!("run {command:?}"))?;
     let complaint = String::from_utf8_lossy(&output.stderr);
     let failure = || Error::Cluster(format!("{command:?} failed: {}", complaint.trim()));
-    output.status.success().then_some(()).ok_or_else(failure)
+    output.status.success().then_some(output.stdout).ok_or_else(failure)
 }
 
 /// What a process has used, over all its starts.
@@ -88,6 +94,8 @@ pub(super) struct Process {
     log: PathBuf,
     group: i32,
     running: Option<Running>,
+    /// The share of the time for which it may run.
+    cpu_percent: u8,
     /// What it used before this start, with what the member that it replaced had used.
     pub(super) earlier: Usage,
     /// Whether its keys were made by this program, and have not run yet.
@@ -99,6 +107,8 @@ pub(super) struct Process {
 struct Running {
     child: Child,
     paused: bool,
+    /// While it is slowed, and not paused.
+    throttle: Option<Throttle>,
     /// As last seen, since an exit takes the figures with it.
     usage: Usage,
 }
@@ -112,6 +122,7 @@ impl Process {
             log,
             group,
             running: None,
+            cpu_percent: 100,
             earlier: Usage::default(),
             is_new: false,
             note_dir: None,
@@ -129,7 +140,22 @@ impl Process {
             command.envs(self.note_dir.iter().map(|dir| ("LARKSPUR_NOTE_DIR", dir)));
             let child = command.stdin(Stdio::null()).stdout(out?).stderr(err?).spawn();
             let child = child.doing_to("start", Path::new(&self.command[0]))?;
-            self.running = Some(Running { child, paused: false, usage: Usage::default() });
+            self.running =
+                Some(Running { child, paused: false, throttle: None, usage: Usage::default() });
+            self.set_cpu_percent(self.cpu_percent)?;
+        }
+        Ok(())
+    }
+
+    /// It holds from now on, through pauses and restarts.
+    pub(super) fn set_cpu_percent(&mut self, percent: u8) -> Result<(), Error> {
+        self.cpu_percent = percent;
+        if let Some(running) = &mut self.running {
+            // The old one ends first, as its last signal would undo the first of the new one.
+            running.throttle = None;
+            let is_slowed = percent < 100 && !running.paused;
+            let throttle = is_slowed.then(|| Throttle::new(&running.child, percent));
+            running.throttle = throttle.transpose().doing("slow a process")?;
         }
         Ok(())
     }
@@ -149,10 +175,17 @@ impl Process {
     /// Does not wait for the signal's effect, so that many can be hit at the same moment.
     pub(super) fn signal(&mut self, signal: Signal) {
         if let Some(running) = &mut self.running {
+            running.throttle = None;
             // We have not reaped the child, so the number is still its own, and this cannot fail.
             let _ = rustix::process::kill_process(Pid::from_child(&running.child), signal);
             running.paused = signal == Signal::STOP;
         }
+    }
+
+    /// Ends a pause.
+    pub(super) fn resume(&mut self) -> Result<(), Error> {
+        self.signal(Signal::CONT);
+        self.set_cpu_percent(self.cpu_percent)
     }
 
     /// Whether every thread has stopped, so that none is still writing.
@@ -196,6 +229,39 @@ impl Drop for Process {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_slowed_process_stops_and_goes_on_by_turns_but_stays_paused_when_it_is_paused() {
+        let (logs, guard) =
+            (tempfile::tempdir().unwrap(), ExitGuard::that_kills_its_group().unwrap());
+        let command = ["sleep", "600"].map(OsString::from);
+        let mut process =
+            Process::new("sleeper".into(), command.into(), logs.path(), guard.group());
+        let until_frozen_is = |process: &Process, wanted| {
+            while process.is_frozen() != wanted {
+                std::thread::yield_now();
+            }
+        };
+        let takes_turns =
+            |process: &Process| [true, false, true].map(|it| until_frozen_is(process, it));
+        let stays = |process: &Process, frozen| {
+            until_frozen_is(process, frozen);
+            for _ in 0..50 {
+                std::thread::sleep(Duration::from_millis(1));
+                assert_eq!(process.is_frozen(), frozen);
+            }
+        };
+        process.set_cpu_percent(50).unwrap();
+        process.start().unwrap();
+        takes_turns(&process);
+        process.signal(Signal::STOP);
+        process.set_cpu_percent(40).unwrap();
+        stays(&process, true);
+        process.resume().unwrap();
+        takes_turns(&process);
+        process.set_cpu_percent(100).unwrap();
+        stays(&process, false);
+    }
 
     #[test]
     fn the_guard_kills_even_a_paused_process_and_its_end_is_reported() {

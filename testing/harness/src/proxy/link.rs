@@ -10,9 +10,13 @@ use std::{
 use bytes::{Buf, Bytes};
 use mio::{Interest, Registry, Token, event::Event, net::TcpStream};
 
-use super::Route;
+use super::{Route, TICK, bandwidth::Path};
 
 const MAX_CHUNKS_A_WRITE: usize = 32;
+/// On a capped link, flows take turns of one tick's bytes, and at least this many.
+const MIN_TURN_BYTES: usize = 1_500;
+/// A flow queues its next turn this long before its last one ends, so that the link does not idle.
+const TURN_LEAD: Duration = Duration::from_millis(2);
 
 pub(super) struct Link {
     route: Route,
@@ -30,7 +34,9 @@ impl Link {
         registry: &Registry,
         token: Token,
     ) -> io::Result<Self> {
-        let (near, flows) = (End::new(stream, registry, token)?, route.delays.map(Flow::new));
+        let (near, [out, back]) =
+            (End::new(stream, registry, token)?, Path::both_ways(&route.links));
+        let flows = [Flow::new(route.delays[0], out), Flow::new(route.delays[1], back)];
         Ok(Self { route, near, far: None, flows })
     }
 
@@ -91,6 +97,7 @@ impl End {
 /// One direction of a link.
 struct Flow {
     delay: Duration,
+    path: Path,
     /// Chunks, each with when it is due. An empty chunk is the end of the stream.
     held: VecDeque<(Instant, Bytes)>,
     held_bytes: usize,
@@ -99,12 +106,27 @@ struct Flow {
 }
 
 impl Flow {
-    fn new(delay: Duration) -> Self {
-        Self { delay, held: VecDeque::new(), held_bytes: 0, read_to_end: false, finished: false }
+    fn new(delay: Duration, path: Path) -> Self {
+        Self {
+            delay,
+            path,
+            held: VecDeque::new(),
+            held_bytes: 0,
+            read_to_end: false,
+            finished: false,
+        }
     }
 
     fn read(&mut self, from: &mut End, buffer: &mut [u8], max_held_bytes: usize) {
         while from.readable && !self.read_to_end && self.held_bytes < max_held_bytes {
+            let turn_bytes = self.path.bytes_in(TICK);
+            let is_queued =
+                |(due, _): &(Instant, _)| *due > Instant::now() + self.delay + TURN_LEAD;
+            if turn_bytes.is_some() && self.held.back().is_some_and(is_queued) {
+                return;
+            }
+            let room = turn_bytes.map_or(buffer.len(), |it| it.clamp(MIN_TURN_BYTES, buffer.len()));
+            let buffer = &mut buffer[..room];
             let len = match from.stream.read(buffer) {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => {
                     from.readable = false;
@@ -117,8 +139,9 @@ impl Flow {
             self.read_to_end = len == 0;
             self.held_bytes += len;
             // The clock is read after the bytes, so that no delay is ever too short.
-            self.held
-                .push_back((Instant::now() + self.delay, Bytes::copy_from_slice(&buffer[..len])));
+            let carried_at = self.path.carry(Instant::now(), len, Duration::MAX);
+            let due = carried_at.expect("nothing waits for ever") + self.delay;
+            self.held.push_back((due, Bytes::copy_from_slice(&buffer[..len])));
         }
     }
 
@@ -153,6 +176,7 @@ impl Flow {
     fn finish(&mut self, to: &End) {
         // This fails only if the other side has gone already.
         let _ = to.stream.shutdown(Shutdown::Write);
-        *self = Self { read_to_end: true, finished: true, ..Self::new(self.delay) };
+        *self =
+            Self { read_to_end: true, finished: true, ..Self::new(self.delay, self.path.clone()) };
     }
 }

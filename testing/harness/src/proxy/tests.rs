@@ -11,17 +11,17 @@ struct Setup {
     server: TcpListener,
     entrance: SocketAddr,
     cut: Cut,
+    servers_link: Bandwidth,
 }
 
 impl Setup {
     fn new(delays_ms: [u64; 2]) -> Self {
         let (server, cut) = (TcpListener::bind("127.0.0.1:0").unwrap(), Cut::default());
         let (to, delays) = (server.local_addr().unwrap(), delays_ms.map(Duration::from_millis));
-        let mut routes = Routes::default();
-        let entrance = routes
-            .add(Route { to, delays, max_held_bytes: MAX_HELD_BYTES, cut: cut.clone() })
-            .unwrap();
-        Self { _proxy: routes.serve(0).unwrap(), server, entrance, cut }
+        let mut routes = Routes::new(None);
+        let route = Route { cut: cut.clone(), ..Route::new(to, delays) };
+        let (servers_link, entrance) = (route.links[1].clone(), routes.add(route).unwrap());
+        Self { _proxy: routes.serve(0).unwrap(), server, entrance, cut, servers_link }
     }
 
     fn connect(&self) -> (TcpStream, TcpStream) {
@@ -61,6 +61,20 @@ fn a_slow_reader_holds_the_sender_back_and_then_gets_every_byte_and_the_end() {
     let mut received = Vec::new();
     far.read_to_end(&mut received).unwrap();
     assert!(received.into_iter().eq((0..251).cycle().take(sent)));
+}
+
+#[test]
+fn connections_share_the_cap_of_a_link() {
+    let setup = Setup::new([0, 0]);
+    let (connections, began) = ([setup.connect(), setup.connect()], Instant::now());
+    setup.servers_link.set(8);
+    thread::scope(|scope| {
+        for (mut near, mut far) in connections {
+            scope.spawn(move || near.write_all(&[7; 100_000]).unwrap());
+            scope.spawn(move || far.read_exact(&mut [0; 100_000]).unwrap());
+        }
+    });
+    assert!(began.elapsed() >= Duration::from_millis(200));
 }
 
 #[test]

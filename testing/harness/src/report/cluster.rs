@@ -6,7 +6,7 @@ use larkspur_proof::MemberId;
 use serde::Serialize;
 
 use super::{
-    Violations, processes,
+    TimeTable, Violations, processes,
     threads::{self, ThreadLoad},
     timeline::Timeline,
 };
@@ -14,6 +14,7 @@ use crate::{
     Error,
     events::{Event, Measured, Node, Plan, Played, STAGE_METRIC, What},
     faults::{self, Action, Target},
+    proxy::PacketCounts,
 };
 
 /// A member counts the views that it enters under this name, with their leader as a label.
@@ -48,6 +49,10 @@ pub struct ClusterReport {
     pub member_threads: BTreeMap<String, ThreadLoad>,
     /// The cores that the load generator and the proxy used during the load. Only `bench` knows.
     pub harness_cores: Option<f64>,
+    /// What became of the packets, if `bench` played real ones.
+    pub packets: Option<PacketCounts>,
+    /// Where the time went.
+    pub time_table: TimeTable,
 }
 
 /// One fault, as it was played.
@@ -179,7 +184,12 @@ impl<'a> Events<'a> {
         }
         let (views, attacker_views_led) =
             self.counters().map(|it| self.views(it)).max().unwrap_or_default();
+        let ledger = self.events.iter().rev().find_map(|event| match &event.what {
+            What::Measured(measured) if event.node == Node::Ledger => Some(measured),
+            _ => None,
+        });
         ClusterReport {
+            time_table: TimeTable::new(self.measured(), ledger, &faults),
             down: self.plan.down.clone(),
             attackers: self.plan.attackers.clone(),
             views,
@@ -193,6 +203,7 @@ impl<'a> Events<'a> {
             member_cpu_s: self.measured().map(|(id, it)| (id, it.cpu_us as f64 / 1e6)).collect(),
             member_threads: threads::loads(self.measured()),
             harness_cores: None,
+            packets: None,
         }
     }
 

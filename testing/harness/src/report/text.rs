@@ -5,6 +5,7 @@ use std::fmt::{self, Display, Formatter};
 use larkspur_proof::MemberId;
 
 use super::{ClusterReport, Counts, Report};
+use crate::proxy::PacketCounts;
 
 pub(super) fn latency(ms: Option<f64>) -> String {
     ms.map_or("infinite".to_owned(), |ms| format!("{ms:.1} ms"))
@@ -95,14 +96,11 @@ impl Report {
 impl Display for ClusterReport {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         let numbers = |members: &[MemberId]| members.iter().map(|id| id.0).collect::<Vec<_>>();
-        let busy = self.member_threads.iter().filter(|(_, it)| it.cores >= 0.01);
-        let busy = busy.map(|(name, it)| format!("{name} {:.2} ({:.2})", it.cores, it.busiest));
-        let busy = Vec::from_iter(busy).join(", ");
-        if !busy.is_empty() {
-            writeln!(f, "threads     cores (and the busiest): {busy}")?;
-        }
         if let Some(cores) = self.harness_cores {
             writeln!(f, "harness     {cores:.1} cores")?;
+        }
+        if let Some(PacketCounts { delivered, lost, dropped }) = self.packets {
+            writeln!(f, "packets     {delivered} delivered, {lost} lost, {dropped} dropped")?;
         }
         if !self.attackers.is_empty() {
             let (attackers, led, views) =
@@ -133,6 +131,7 @@ impl Display for ClusterReport {
             }
             None => {}
         }
+        self.time_table.fmt(f)?;
         self.skipped_faults.iter().try_for_each(|why| writeln!(f, "\nSKIPPED {why}"))?;
         self.stuck.iter().try_for_each(|why| writeln!(f, "\nSTUCK   {why}"))?;
         self.unexpected_exits.iter().try_for_each(|exit| writeln!(f, "\nEXITED  {exit}"))

@@ -24,10 +24,10 @@ pub struct ThreadLoad {
 pub(super) fn loads<'a>(
     members: impl Iterator<Item = (MemberId, &'a Measured)>,
 ) -> BTreeMap<String, ThreadLoad> {
-    let members = Vec::from_iter(members.filter(|(_, it)| it.counters.is_some() && it.for_us > 0));
+    let members = Vec::from_iter(members.filter(|(_, it)| it.ran_throughout()));
     let mut loads = BTreeMap::<_, ThreadLoad>::new();
     for (member, measured) in &members {
-        let share = |us: u64| us as f64 / measured.for_us as f64;
+        let share = |us: u64| measured.share(us);
         for (name, usage) in &measured.threads {
             let load = loads.entry(name.clone()).or_default();
             load.cores += share(usage.cpu_us) / members.len() as f64;
@@ -50,7 +50,7 @@ mod tests {
         let member = |(id, busiest_us)| {
             let usage = ThreadUsage { cpu_us: busiest_us, waited_us: 250, busiest_us };
             let (threads, counters) = ([("derive".into(), usage)].into(), Some(BTreeMap::new()));
-            (MemberId(id), Measured { cpu_us: 0, max_rss_kib: 0, counters, for_us: 1_000, threads })
+            (MemberId(id), Measured { counters, for_us: 1_000, threads, ..Measured::default() })
         };
         let members = [(0, 0), (5, 1_000)].map(member);
         let load = loads(members.iter().map(|(id, it)| (*id, it)))["derive"];

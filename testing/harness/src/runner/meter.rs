@@ -1,26 +1,28 @@
-//! What the members and the harness use during the load.
+//! What the members, the ledger, the harness and their machine use during the load.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, fs};
 
-use larkspur_proof::MemberId;
 use tokio::time::Instant;
 
-use super::threads::Threads;
+use super::{machine::MachineCounters, threads::Threads};
 use crate::{
     cluster::{Cluster, Usage},
     events::{Measured, Node},
 };
 
-/// What the honest members and this process have used up to one moment.
+/// What the honest nodes and this process have used up to one moment.
 pub(crate) struct Meter {
     at: Instant,
-    members: BTreeMap<MemberId, Reading>,
+    nodes: BTreeMap<Node, Reading>,
     harness: Usage,
+    machine: MachineCounters,
+    is_machine_shared: bool,
 }
 
 struct Reading {
     usage: Usage,
     threads: Threads,
+    written_bytes: Option<u64>,
     /// With the process id, since counters start again when the process does.
     counters: Option<(u32, BTreeMap<String, f64>)>,
 }
@@ -28,13 +30,21 @@ struct Reading {
 impl Meter {
     pub(crate) async fn read(cluster: &mut Cluster) -> Self {
         let mut counters = cluster.counters().await;
-        let members = cluster.usage_by_member().into_iter().map(|(id, usage)| {
-            let counters = cluster.pid(id).and_then(|pid| counters.remove_entry(&pid));
-            let threads = cluster.pid(id).map(Threads::of).unwrap_or_default();
-            (id, Reading { usage, threads, counters })
+        let nodes = cluster.usage_by_node().into_iter().map(|(node, pid, usage)| {
+            let counters = pid.and_then(|pid| match node {
+                Node::Member(_) => counters.remove_entry(&pid),
+                Node::Ledger => Some((pid, BTreeMap::new())),
+            });
+            let threads = pid.map(Threads::of).unwrap_or_default();
+            (node, Reading { usage, threads, written_bytes: pid.and_then(written_bytes), counters })
         });
-        let harness = Usage::of("self").unwrap_or_default();
-        Self { members: members.collect(), harness, at: Instant::now() }
+        Self {
+            nodes: nodes.collect(),
+            harness: Usage::of("self").unwrap_or_default(),
+            machine: MachineCounters::read(),
+            is_machine_shared: cluster.is_whole(),
+            at: Instant::now(),
+        }
     }
 
     /// How many cores the load generator and the proxy have kept busy since `before`.
@@ -42,13 +52,20 @@ impl Meter {
         (self.harness.cpu - before.harness.cpu).div_duration_f64(self.at - before.at)
     }
 
-    /// What each member has used since `before`.
+    /// What each node has used since `before`.
     pub(super) fn since(&self, before: &Self) -> impl Iterator<Item = (Node, Measured)> {
         let for_us = (self.at - before.at).as_micros() as u64;
-        self.members
-            .iter()
-            .map(move |(&id, now)| (Node::Member(id), now.since(&before.members[&id], for_us)))
+        let machine = self.machine.since(&before.machine);
+        self.nodes.iter().map(move |(&node, now)| {
+            let machine = Some(machine).filter(|_| node == Node::Ledger || !self.is_machine_shared);
+            (node, Measured { machine, ..now.since(&before.nodes[&node], for_us) })
+        })
     }
+}
+
+fn written_bytes(pid: u32) -> Option<u64> {
+    let text = fs::read_to_string(format!("/proc/{pid}/io")).ok()?;
+    text.lines().find_map(|line| line.strip_prefix("write_bytes: ")?.parse().ok())
 }
 
 impl Reading {
@@ -61,6 +78,17 @@ impl Reading {
         });
         let cpu_us = (self.usage.cpu - before.usage.cpu).as_micros() as u64;
         let threads = self.threads.since(&before.threads);
-        Measured { cpu_us, max_rss_kib: self.usage.max_rss_kib, counters, for_us, threads }
+        let written = self.written_bytes.zip(before.written_bytes).filter(|_| counters.is_some());
+        let written_bytes = written.map(|(now, then)| now.saturating_sub(then));
+        let max_rss_kib = self.usage.max_rss_kib;
+        Measured {
+            cpu_us,
+            max_rss_kib,
+            counters,
+            for_us,
+            threads,
+            written_bytes,
+            ..Measured::default()
+        }
     }
 }
