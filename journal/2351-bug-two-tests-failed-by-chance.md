@@ -12,7 +12,7 @@
 
 **Still open.** So a copy whose own clock is slow can end its search too early, by as much as the statuses lag. By reading, that matters only to an attempt with the greatest lifetime that was signed within that lag before the copy asked, and is sequenced in its last moments.
 
-A review judged the test with the wait less strict, as it had lost that case. Python's `known_issue_a_copy_with_a_slow_clock_ends_its_search_too_early` keeps it, with the same assertion: a script holds every status at one header while a later batch is confirmed. It shows the early end, and not a second payment. No fix was tried, and it is [a known issue](../docs/known-issues.md#a-copy-of-a-wallet-with-a-slow-clock-ends-its-search-too-early).
+A review judged the test with the wait less strict, as it had lost that case. Python's `known_issue_a_copy_with_a_slow_clock_ends_its_search_too_early` keeps it, with the same assertion: a script holds every status at one header while a later batch is confirmed. It shows the early end, and not a second payment. No fix was tried, and it was a known issue until wallets lost their files (2500), which removed both tests.
 
 ## A snapshot opened a file that had just been renamed
 

@@ -1,8 +1,6 @@
 // One honest customer and one cheat visit a shop, and then the committee falls silent.
 
-import { join } from "node:path";
-
-import { Client, Committee, Sender, Wallet } from "@larkspur/sdk";
+import { Client, Committee, Order, Sender, Wallet } from "@larkspur/sdk";
 
 import { startLocalNetwork } from "./local-network.js";
 import { Payments } from "./payments.js";
@@ -13,13 +11,11 @@ const network = await startLocalNetwork(issuer.publicKey);
 const committee = Committee.parse(network.committeeFile);
 const client = new Client(committee);
 const [adasKey, evesKey] = [new Sender(), new Sender()];
-const walletOf = (key, through = client, options) =>
-  new Wallet(through, key, join(network.dir, key.publicKey), options);
-const keys = [issuer, adasKey, evesKey];
-for (const key of keys) await Wallet.create(join(network.dir, key.publicKey));
-const [bank, ada, eve] = keys.map((key) => walletOf(key));
+const [bank, ada, eve] = [issuer, adasKey, evesKey].map((key) => new Wallet(client, key));
 const payments = new Payments(network.paymentsUrl);
 const till = new Till(committee, shop.publicKey, payments);
+/** For the payments that have no invoice. */
+const deadlineMs = Date.now() + 240_000;
 
 try {
   await deposit();
@@ -32,29 +28,36 @@ try {
   await network.stop();
 }
 
+/** A real payer saves the order, and pays the saved one after a crash. */
+function orderOf({ publicKey }, fields) {
+  return new Order({ network: committee.network, sender: publicKey, ...fields });
+}
+
 async function deposit() {
   console.log("The bank deposits 10.00 for Ada, and 6.00 for Eve.");
-  await bank.pay("for Ada", `deposit 1000 ${adasKey.publicKey}`);
-  const { transaction } = await bank.pay("for Eve", `deposit 600 ${evesKey.publicKey}`);
+  const deposit = (name, payload) => bank.pay(orderOf(issuer, { name, payload, deadlineMs }));
+  await deposit("for Ada", `deposit 1000 ${adasKey.publicKey}`);
+  const { transaction } = await deposit("for Eve", `deposit 600 ${evesKey.publicKey}`);
   await payments.result(transaction.id);
 }
 
-/** Returns the pre-confirmation's file. A wallet has none if the ledger's proof came first. */
-async function pay(wallet, key, payload) {
-  const paid = await wallet.pay(key, payload);
+/** Pays an invoice, and returns the pre-confirmation. A wallet has none if the ledger's proof came first. */
+async function pay(wallet, key, { reference: name, deadlineMs, payload }) {
+  const paid = await wallet.pay(orderOf(key, { name, deadlineMs, payload }));
   const { preconfirmation } = paid.preconfirmation ? paid : await client.submit(paid.transaction);
   return preconfirmation.bytes;
 }
 
 async function payAndCheat() {
   const [adasOrder, evesOrder, submitted] = [till.ringUp(450), till.ringUp(450), performance.now()];
-  const adasFile = await pay(ada, adasOrder.reference, adasOrder.payload);
+  const adasFile = await pay(ada, adasKey, adasOrder);
   await handOver("Ada pays 4.50 for a coffee.", adasOrder, adasFile);
   console.log(`  ${Math.round(performance.now() - submitted)} ms from submission to the result`);
 
   await handOver("Eve copies Ada's file, and asks for that coffee again.", adasOrder, adasFile);
   await handOver("Eve orders her own, and shows Ada's file.", evesOrder, adasFile);
-  const short = Buffer.from(await pay(eve, "too little", evesOrder.payload.replace("450", "100")));
+  const payload = evesOrder.payload.replace("pay 450", "pay 100");
+  const short = Buffer.from(await pay(eve, evesKey, { ...evesOrder, payload }));
   await handOver("Eve pays only 1.00.", evesOrder, short);
   short.write("pay 450", short.lastIndexOf("pay 100"));
   await handOver("Eve changes the amount in her file.", evesOrder, short);
@@ -62,27 +65,27 @@ async function payAndCheat() {
 
 async function spendTwice() {
   const order = till.ringUp(450);
-  await eve.pay("for a friend", `pay 500 ${new Sender().publicKey}`);
-  const file = await pay(eve, order.reference, order.payload);
+  const payload = `pay 500 ${new Sender().publicKey}`;
+  await eve.pay(orderOf(evesKey, { name: "for a friend", payload, deadlineMs }));
+  const file = await pay(eve, evesKey, order);
   await handOver("Eve sends her last 5.00 to a friend, and spends it here too.", order, file);
 }
 
 async function depositTooLate() {
   console.log("The bank was offline, and its deposit of 1.00 for Eve has expired.");
-  const [key, payload] = ["more for Eve", `deposit 100 ${evesKey.publicKey}`];
-  const offline = new Client(committee, { memberUrls: ["http://127.0.0.1:0"] });
-  const first = await walletOf(issuer, offline, { lifetimeMs: 1 }).pay(key, payload, {
-    timeoutMs: 500,
-  });
-  console.log(`  ${first.status}: it pays again with the same key`);
-  const { transaction } = await bank.pay(key, payload);
+  const fields = { name: "more for Eve", payload: `deposit 100 ${evesKey.publicKey}` };
+  const order = orderOf(issuer, { ...fields, deadlineMs: Date.now() - 10_000, stepMs: 240_000 });
+  console.log(`  ${(await bank.pay(order)).status}: it gives the same order a second try`);
+  const { transaction } = await bank.pay(new Order({ ...order, tries: 2 }));
   console.log(`  ${(await payments.result(transaction.id)).outcome}`);
 }
 
 async function withdrawPastTheCommittee() {
   network.freezeCommittee();
   console.log("The whole committee falls silent. Ada forces a withdrawal of 5.50.");
-  const withdrawal = await ada.force("withdrawal", "withdraw 550");
+  const withdrawal = await ada.pay(
+    orderOf(adasKey, { name: "withdrawal", payload: "withdraw 550", deadlineMs, ledgerOnly: true }),
+  );
   const kind = Buffer.from(withdrawal.proof).toString("latin1", 0, 4).toLowerCase();
   console.log(`  final on the ledger at ${withdrawal.position} (an .${kind} file)`);
   // The committee may have certified a payment of hers that the ledger has not seen yet.

@@ -20,14 +20,15 @@ export class Till {
   }
 
   /**
-   * Opens an order, and returns the payload that pays it: what a QR code would hold. The reference
-   * is random, so no payment made before now can be for this order.
+   * Opens an order, and returns its invoice: what a QR code would hold. A customer who scans that
+   * twice, or with two phones, pays once. The reference is random,
+   * so no payment made before now can be for this order.
    */
   ringUp(cents) {
     const reference = randomUUID();
     const payload = `pay ${cents} ${this.#account} ${reference}`;
     this.#orders.set(reference, { payload, paid: undefined });
-    return { reference, payload };
+    return { reference, deadlineMs: Date.now() + 240_000, payload };
   }
 
   /**
@@ -56,7 +57,7 @@ export class Till {
 
   /**
    * Did the accepted payment succeed? Returns `succeeded`, why it failed, or `pending`. After a
-   * failure the customer may pay again.
+   * failure the order is open again, for a payment with another deadline.
    */
   async outcome(reference) {
     const order = this.#orders.get(reference);

@@ -1,23 +1,26 @@
 """One user of the Python SDK. It prints all that it is told, and runs until it is killed.
 
-usage: customer.py payer|trader|reader COMMITTEE WALLET FOLLOWER_URL
+usage: customer.py payer|trader|reader COMMITTEE PAID_DIRECTORY FOLLOWER_URL
 """
 
 import asyncio
 import functools
 import itertools
 import json
+import os
 import random
 import sys
 import time
+from pathlib import Path
 from typing import Any
 
 from larkspur import (
-    Cancelled,
     Client,
     Committee,
     Confirmed,
+    Lapsed,
     Options,
+    Order,
     Paid,
     Refusal,
     SenderKey,
@@ -38,17 +41,28 @@ def report(what: str, payload: bytes = b"", position: object = "") -> None:
     print(json.dumps(line) + "\n", end="", flush=True)
 
 
-async def pay(client: Client, directory: str) -> None:
-    """Pays, forces and cancels orders that are numbered by the clock, so that payers compete."""
-    wallet = Wallet(client, KEY, directory, lifetime_ms=LIFETIME_MS)
-    merchant = Verifier(client.committees)
+async def pay(client: Client, directory: Path) -> None:
+    """Pays, forces and asks about orders that are numbered by the clock, so that payers compete."""
+    wallet, merchant = Wallet(client, KEY), Verifier(client.committees)
 
-    async def call(order: str) -> None:
-        payload, choice = order.encode(), random.random()
-        if choice < 0.2:
-            outcome = await wallet.cancel(order)
+    async def call(number: int) -> None:
+        name, deadline_ms = f"order {number}", number * 1000 // ORDERS_A_SECOND + LIFETIME_MS
+        order = Order(
+            client.committee.network,
+            KEY.public,
+            name,
+            deadline_ms,
+            payload := name.encode(),
+            tries=1 if number % 10 == 0 else 4,
+            step_ms=LIFETIME_MS,
+            ledger_only=number % 10 == 1,
+        )
+        # One in five is left until just before its deadline, so it lapses or needs more attempts.
+        is_neglected = number % 5 == 0 and time.time() * 1000 < deadline_ms - 100
+        if is_neglected or (choice := random.random()) < 0.2:
+            outcome = await wallet.outcome(order)
         else:
-            outcome = await (wallet.force if choice < 0.3 else wallet.pay)(order, payload)
+            outcome = await (wallet.force if choice < 0.3 else wallet.pay)(order)
         if isinstance(outcome, Paid):
             sale = merchant.payment(
                 outcome.proof.encoded,
@@ -56,14 +70,18 @@ async def pay(client: Client, directory: str) -> None:
                 sender=KEY.public,
                 payload=payload,
             )
+            # For the auditor. No payer reads these files.
+            attempt = (outcome.transaction.expiry_ms - deadline_ms) // LIFETIME_MS
+            (new := directory / f"{os.getpid()}.tmp").write_bytes(outcome.transaction.encoded)
+            new.replace(directory / f"{number}.{attempt}.lktx")
             report(type(sale.proof).__name__, payload, sale.position)
-        elif isinstance(outcome, Cancelled):
-            report("cancelled", payload)
+        elif isinstance(outcome, Lapsed):
+            report("lapsed", payload)
 
     async with asyncio.TaskGroup() as calls:
         while True:
             placed = time.time() - random.uniform(0, random.choice([0.3, 30]))
-            calls.create_task(call(f"order {int(placed * ORDERS_A_SECOND)}"))
+            calls.create_task(call(int(placed * ORDERS_A_SECOND)))
             await asyncio.sleep(1 / CALLS_A_SECOND)
 
 
@@ -97,10 +115,10 @@ async def read(client: Client) -> None:
             await asyncio.sleep(1)
 
 
-async def main(role: str, committee: str, wallet: str, follower: str) -> None:
+async def main(role: str, committee: str, directory: str, follower: str) -> None:
     async with Client(Committee.load(committee), Options(follower_urls=[follower])) as client:
         if role == "payer":
-            await pay(client, wallet)
+            await pay(client, Path(directory))
         else:
             await (trade if role == "trader" else read)(client)
 

@@ -1,7 +1,7 @@
 """Runs users of the Python SDK beside the recorders (--sdk-python), and judges what they were told.
 
-Two payers share a wallet, and are killed every few seconds. A trader uses ordered streams, and a
-reader follows them all at the follower. The settled log is read with `larkspur follow`.
+Two payers pay the same orders, and are killed every few seconds. A trader uses ordered streams, and
+a reader follows them all at the follower. The settled log is read with `larkspur follow`.
 """
 
 # The rest of the player has no annotations.
@@ -52,8 +52,8 @@ def judge(told: list[Line], settled: list[Line]) -> Iterator[Verdict]:
     for line in told:
         found = positions[line.payload]
         problem = [f"{line} settled at {found}"]
-        if line.what == "cancelled":
-            yield "wallet_cancelled", problem * bool(found)
+        if line.what == "lapsed":
+            yield "wallet_lapsed", problem * bool(found)
         elif line.what == "ForcedProof":
             yield "wallet_paid", problem * (not found or place(found[0]) > place(line.position))
         elif line.what != "read":
@@ -76,7 +76,7 @@ def falsify(told: list[Line], settled: list[Line]) -> Iterator[Verdict]:
     for name, false_told, false_settled in [
         ("wallet_once", told, [*settled, paid]),
         ("wallet_paid", [*told, paid._replace(position="0:9999999")], settled),
-        ("wallet_cancelled", [*told, paid._replace(what="cancelled")], settled),
+        ("wallet_lapsed", [*told, paid._replace(what="lapsed")], settled),
         ("sdk_stream", told, settled[::-1]),
         ("senders_feed", [it for it in told if it[1:] != trade[1:]], settled),
     ]:
@@ -88,9 +88,8 @@ class Customers:
     def __init__(self, cluster: Cluster) -> None:
         self.cluster, self.random = cluster, Random(cluster.args.seed)
         self.directory = Path(cluster.work, "customers")
-        self.wallet = self.directory / "wallet"
-        self.wallet.mkdir(parents=True)
-        (self.wallet / "larkspur-wallet").touch()
+        self.paid = self.directory / "paid"
+        self.paid.mkdir(parents=True)
         self.larkspur = CommandLine(cluster, cluster.args.larkspur, self.directory)
         self.verdicts: list[Verdict] = []
         # Of each settled position.
@@ -103,7 +102,7 @@ class Customers:
     def _start(self, name: str) -> Any:
         c = self.cluster
         program = [c.args.sdk_python, Path(__file__).with_name("customer.py"), name.split("-")[0]]
-        command = [*DIES_WITH_US, *program, c.committee, self.wallet, c.follower.url]
+        command = [*DIES_WITH_US, *program, c.committee, self.paid, c.follower.url]
         with (
             open(f"{c.out}/{name}.told", "ab") as told,
             open(f"{c.out}/logs/{name}.log", "ab") as log,
@@ -134,7 +133,7 @@ class Customers:
         files = Path(self.cluster.out).glob("*.told")
         told = [Line(**json.loads(it)) for file in files for it in file.read_text().splitlines()]
         # So that a report shows how often a wallet got as far as a second attempt.
-        self.verdicts += [("wallet_second_attempts", []) for _ in self.wallet.glob("*.1.lktx")]
+        self.verdicts += [("wallet_second_attempts", []) for _ in self.paid.glob("*.[1-9].lktx")]
         receipts = self._check_receipts(settled)
         return [*self.verdicts, *judge(told, settled), *falsify(told, settled), *receipts]
 
@@ -177,8 +176,8 @@ class Customers:
         """A receipt names the settled position, and verifies only until a field is changed."""
         entries = {(it.payload, it.position) for it in settled}
         file = self.directory / "receipt.json"
-        for proof in self.random.sample(sorted(self.wallet.glob("*.proof")), RECEIPTS):
-            yield from self._make_receipt(proof.with_suffix(".lktx"), file, settled)
+        for transaction in self.random.sample(sorted(self.paid.glob("*.lktx")), RECEIPTS):
+            yield from self._make_receipt(transaction, file, settled)
             receipt = json.loads(file.read_text())
             is_true = (receipt["payload_text"], receipt["position"]) in entries
             yield "auditors_receipts", [f"{receipt} is false"] * (not is_true)

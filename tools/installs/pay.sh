@@ -16,11 +16,9 @@ larkspur submit 'pay 5 to Bo' --out payment.lkpc
 larkspur verify payment.lkpc
 
 pay_with() {
-  rm -rf wallet
-  mkdir wallet && touch wallet/larkspur-wallet
+  rm -f order-17.lkor
   echo "$*:"
-  # As on a machine of its own, or the new mark would be taken for a copy of the last wallet.
-  XDG_STATE_HOME=$(mktemp -d -p "$home") timeout 120 "$@" | tee output
+  timeout 120 "$@" | tee output
   grep -q 'settled at' output
 }
 pay_with pay

@@ -5,13 +5,12 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use futures::{StreamExt, stream::FuturesUnordered};
 use larkspur_api::{Code, Refusal, v1};
 use larkspur_proof::{CertifiedHeader, FinalRound, Height, MemberId, MemberSet, Preconfirmation};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, timeout};
 
 use crate::{
     Client, Error, Key,
     error::answer,
     inclusion::from_log,
-    ledger::POLL_EVERY,
     network::now_ms,
     roster::{Roster, Server},
 };
@@ -65,33 +64,6 @@ impl Client {
     /// [`follower_urls`](crate::Options::follower_urls), or a member's number if that is empty.
     pub async fn source_status(&self, source: usize) -> Result<MemberStatus, Error> {
         self.verified_status(self.network.roster().feed_sources().get(source)).await
-    }
-
-    /// The newest log time that f+1 members in sync show, by which their epoch is learnt too. It has
-    /// no deadline.
-    pub(crate) async fn present_ms(&self) -> u64 {
-        self.network.watch_ledger();
-        loop {
-            let roster = self.network.roster();
-            let ask = |member| self.log_time_in_sync(member);
-            let mut answers: FuturesUnordered<_> = roster.members.iter().map(ask).collect();
-            let (mut in_sync, mut newest_ms) = (0, 0);
-            while let Some(answer) = answers.next().await {
-                let Some(shown_ms) = answer else { continue };
-                (in_sync, newest_ms) = (in_sync + 1, newest_ms.max(shown_ms));
-                if in_sync > self.network.certificates.newest().max_faulty() {
-                    return newest_ms;
-                }
-            }
-            self.network.suspect_a_change();
-            sleep(POLL_EVERY).await;
-        }
-    }
-
-    async fn log_time_in_sync(&self, member: &Server) -> Option<u64> {
-        let status = self.unverified_status(member).await.ok()?;
-        let certified = self.note_newest(status.certified_header).await.ok()??;
-        status.refusing.is_none().then_some(certified.header.log_time_ms)
     }
 
     async fn verified_status(&self, server: Option<&Server>) -> Result<MemberStatus, Error> {

@@ -108,7 +108,7 @@ impl ExpectedPayment<'_> {
     }
 
     /// [`Self::verify_by`], for a proof that no stranger can have made with retired keys.
-    pub(crate) async fn verify_own(
+    async fn verify_own(
         &self,
         client: &Client,
         proof: &[u8],
@@ -123,7 +123,7 @@ impl ExpectedPayment<'_> {
     }
 
     /// `inclusion` is what `proof` holds, and has been verified.
-    pub(crate) fn paid_by(
+    fn paid_by(
         &self,
         committee: &Committee,
         inclusion: &Inclusion,
@@ -146,7 +146,7 @@ impl ExpectedPayment<'_> {
         Ok(Paid { position, transaction, proof: Bytes::copy_from_slice(proof) })
     }
 
-    pub(crate) fn check(&self, transaction: &Transaction) -> Result<(), Error> {
+    fn check(&self, transaction: &Transaction) -> Result<(), Error> {
         if self.sender.is_some_and(|sender| sender != transaction.sender()) {
             Err(Error::Mismatch("the expected sender"))
         } else if self.payload != transaction.payload() {
@@ -158,7 +158,7 @@ impl ExpectedPayment<'_> {
 }
 
 /// Reads any of the three kinds of proof, and verifies nothing.
-pub(crate) fn decode(proof: &[u8]) -> Result<Inclusion, Error> {
+fn decode(proof: &[u8]) -> Result<Inclusion, Error> {
     let proof = Bytes::copy_from_slice(proof);
     Ok(match proof.first_chunk() {
         Some(b"LKSP") => Inclusion::Settled(Codec::from_bytes(proof)?),

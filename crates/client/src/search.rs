@@ -17,11 +17,7 @@ use tokio::{
 use tonic::Streaming;
 
 use crate::{
-    Client, Error, Fate, Key,
-    certificates::off_thread,
-    error::answer,
-    ledger::{LEDGER_TIMEOUT, poll},
-    salts::Salts,
+    Client, Error, Fate, Key, certificates::off_thread, error::answer, ledger::LEDGER_TIMEOUT,
 };
 
 /// One search serves all of a sender's transactions that expire in the same such interval.
@@ -33,30 +29,20 @@ const ABANDONED_AFTER: Duration = Duration::from_secs(3_600);
 /// The transactions that a search looks for.
 #[derive(Clone, PartialEq)]
 struct Subject {
-    author: Author,
+    sender: PublicKey,
     expiries_ms: Range<u64>,
-}
-
-#[derive(Clone, PartialEq)]
-enum Author {
-    Sender(PublicKey),
-    /// With any of its senders.
-    Wallet(Salts),
 }
 
 impl Subject {
     fn around(transaction: &Transaction) -> Self {
         let from_ms = transaction.id().expiry_ms() / INTERVAL_MS * INTERVAL_MS;
         let expiries_ms = from_ms..from_ms.saturating_add(INTERVAL_MS);
-        Self { author: Author::Sender(transaction.sender()), expiries_ms }
+        Self { sender: transaction.sender(), expiries_ms }
     }
 
     fn covers(&self, transaction: &Transaction) -> bool {
         self.expiries_ms.contains(&transaction.id().expiry_ms())
-            && match &self.author {
-                Author::Sender(sender) => transaction.sender() == *sender,
-                Author::Wallet(salts) => salts.may_have_made(transaction),
-            }
+            && transaction.sender() == self.sender
     }
 }
 
@@ -80,19 +66,12 @@ struct Search {
     /// The last round whose forced transactions were read.
     round: Option<RoundHeader>,
     found: HashMap<TxId, Position>,
-    transactions: Vec<Transaction>,
 }
 
 impl Search {
-    fn add(&mut self, subject: &Subject, at: Position, it: &Transaction) -> Result<(), Error> {
+    fn add(&mut self, at: Position, it: &Transaction) {
         // An earlier call may have read its forced slot, which an earlier position makes void.
         self.found.entry(*it.id()).and_modify(|first| *first = at.min(*first)).or_insert(at);
-        // A fate needs only positions.
-        if let Author::Wallet(_) = subject.author {
-            // A copy, as the original would keep its whole batch in memory.
-            self.transactions.push(Transaction::from_bytes(it.to_bytes())?);
-        }
-        Ok(())
     }
 }
 
@@ -136,23 +115,6 @@ impl Client {
         let proved = self.ledger_inclusion(Key::Position(position)).await?;
         let proved = proved.filter(|it| it.id() == id && it.is_final());
         Ok(proved.map_or(Fate::Unknown, |it| Fate::Settled(it.into())))
-    }
-
-    /// All that may be `wallet`'s in the log at `until_ms`, and that expires from `from_ms` on. It
-    /// waits until the log has settled that far, and has no deadline.
-    pub(crate) async fn sent_by(
-        &self,
-        wallet: Salts,
-        from_ms: u64,
-        until_ms: u64,
-    ) -> Result<Vec<Transaction>, Error> {
-        let subject = Subject { author: Author::Wallet(wallet), expiries_ms: from_ms..u64::MAX };
-        poll(|| async {
-            let Some(round) = self.ledger_status().await?.final_round else { return Ok(None) };
-            let search = self.search(subject.clone(), until_ms, &round.header).await?;
-            Ok(search.map(|it| it.transactions.clone()))
-        })
-        .await
     }
 
     /// A search that has read as far as `until_ms`, or `None` if `round` has not settled that far.
@@ -209,7 +171,7 @@ impl Client {
             if (before + own.len()).checked_ilog2() > before.checked_ilog2() {
                 self.prove_settled(header).await?;
             }
-            own.into_iter().try_for_each(|(position, it)| search.add(subject, position, it))?;
+            own.into_iter().for_each(|(position, it)| search.add(position, it));
             last = header.clone();
             (search.last, search.is_proved) = (Some(last.clone()), false);
         }
@@ -225,7 +187,7 @@ impl Client {
             let read = timeout(LEDGER_TIMEOUT, self.served_round(round, None)).await;
             let (inbox, _) = read.map_err(|_| Error::timed_out())??;
             for (offset, it) in inbox.entries.live().filter(|(_, it)| subject.covers(it)) {
-                search.add(subject, Position { round, offset }, it)?;
+                search.add(Position { round, offset }, it);
             }
             search.round = Some(inbox.round.header);
         }
@@ -300,7 +262,7 @@ mod tests {
         let (transaction, mut search) = (Fixture::new(4).transaction(0, 1), Search::default());
         let [true_one, void] = [1, 2].map(|round| Position { round: Round(round), offset: 0 });
         for at in [void, true_one, void] {
-            search.add(&Subject::around(&transaction), at, &transaction).unwrap();
+            search.add(at, &transaction);
         }
         assert_eq!(search.found[transaction.id()], true_one);
     }

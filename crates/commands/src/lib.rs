@@ -11,6 +11,8 @@ mod follow;
 mod follower;
 mod force;
 mod ledger;
+mod order;
+mod pay;
 mod receipt;
 mod sender_key;
 mod settle;
@@ -20,6 +22,7 @@ mod token;
 mod upgrade;
 pub mod user;
 mod verify;
+mod wallet;
 mod watch;
 
 use common::{Output, Result};
@@ -29,6 +32,8 @@ use common::{Output, Result};
 #[expect(missing_docs, reason = "a comment here would replace the help of each command's `Args`")]
 pub enum UserCommand {
     Submit(submit::Args),
+    Order(order::Args),
+    Pay(pay::Args),
     Verify(verify::Args),
     Upgrade(upgrade::Args),
     Settle(settle::Args),
@@ -39,6 +44,7 @@ pub enum UserCommand {
     Force(force::Args),
     Evidence(evidence::Args),
     SenderKey(sender_key::Args),
+    Wallet(wallet::Args),
 }
 
 impl UserCommand {
@@ -46,6 +52,8 @@ impl UserCommand {
     pub fn run(self, output: Output) -> Result {
         match self {
             Self::Submit(args) => submit::run(args, output),
+            Self::Order(args) => order::run(args, output),
+            Self::Pay(args) => pay::run(args, output),
             Self::Verify(args) => verify::run(args, output),
             Self::Upgrade(args) => upgrade::run(args, output),
             Self::Settle(args) => settle::run(args, output),
@@ -56,6 +64,7 @@ impl UserCommand {
             Self::Force(args) => force::run(args, output),
             Self::Evidence(args) => evidence::run(args, output),
             Self::SenderKey(args) => sender_key::run(args, output),
+            Self::Wallet(args) => wallet::run(args, output),
         }
     }
 }

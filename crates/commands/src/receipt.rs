@@ -1,4 +1,5 @@
 use std::{
+    collections::{HashMap, hash_map::Entry},
     future,
     path::{Path, PathBuf},
     time::Duration,
@@ -7,11 +8,14 @@ use std::{
 use anyhow::anyhow;
 use futures::StreamExt;
 use larkspur_client::{Client, Code, Error, Fate, Inclusion, Key, Options};
-use larkspur_proof::{FinalRound, Preconfirmation, SettlementProof, Transaction, codec::Codec};
+use larkspur_proof::{
+    FinalRound, Height, Preconfirmation, SettlementProof, Transaction, codec::Codec,
+};
 use tokio::time::timeout;
 
 use crate::{
-    common::{Exit, Failure, Output, Result, TrustArgs, once_caught_up},
+    common::{Advise, Exit, Failure, Output, Result, TrustArgs, once_caught_up},
+    settle,
     user::{self, Document, OutArgs, Promise, Settlement},
 };
 
@@ -22,11 +26,14 @@ const SEARCH_TIMEOUT: Duration = Duration::from_secs(10);
 ///
 /// It is one JSON file, which also holds the settlement proof. `larkspur verify` checks every field
 /// of it. This exits with 5 if the transaction is not settled yet.
+///
+/// Given several files or a directory, it writes NAME.receipt.json beside each NAME.lkpc or NAME.lktx.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  larkspur receipt payment.lkpc --wait --out payment.json")]
 pub struct Args {
-    /// A pre-confirmation, the HTTP API's JSON with one, or a signed transaction
-    file: PathBuf,
+    /// A pre-confirmation, the HTTP API's JSON with one, or a signed transaction. Or many, or directories
+    #[arg(value_name = "PATH", required = true)]
+    paths: Vec<PathBuf>,
     /// Take the settlement proof from this file [default: ask the ledger]
     #[arg(long, value_name = "FILE", conflicts_with = "wait")]
     proof: Option<PathBuf>,
@@ -45,10 +52,14 @@ pub struct Args {
 pub async fn run(args: Args, output: Output) -> Result {
     args.out.check()?;
     let client = user::connect(&args.committee, Options::default())?;
+    let file = match &args.paths[..] {
+        [file] if !file.is_dir() => file,
+        _ => return args.make_many(&client, output).await,
+    };
     if args.wait {
-        user::wait_for_epoch_of(&args.file, &client).await;
+        user::wait_for_epoch_of(file, &client).await;
     }
-    let (transaction, held) = args.read(&client).await?;
+    let (transaction, held) = args.read(file, &client).await?;
     let (proof, round) = match &args.proof {
         Some(path) => {
             let inclusion = user::decode_proof(path, bytes_in(path)?)?;
@@ -68,16 +79,56 @@ pub async fn run(args: Args, output: Output) -> Result {
     };
     let round = round.unwrap_or_else(|| proof.round.clone());
     let settlement = Settlement { transaction, proof, round };
-    settlement.verify(&args.file, &client, None).await?;
+    settlement.verify(file, &client, None).await?;
     let text = settlement.receipt().to_text()?;
     let file = args.out.write(Some(&settlement.proof.id), "receipt.json", text.as_bytes())?;
     settlement.print("", &file, output)
 }
 
 impl Args {
+    /// Pre-confirmations are settled a batch at a time. Bare transactions are looked up one by one.
+    async fn make_many(&self, client: &Client, output: Output) -> Result {
+        if self.out.is_given() || self.proof.is_some() {
+            return Err(anyhow!("--out and --proof are for one file"))
+                .advise("leave them out: each receipt is written beside its own file");
+        }
+        let is_bare = |file: &PathBuf| file.extension().is_some_and(|it| it == "lktx");
+        let files = user::list(self.paths.clone(), &["lkpc", "lktx"])?;
+        let is_listed = |file: PathBuf| files.binary_search(&file).is_ok();
+        let wanted =
+            files.iter().filter(|it| !(is_bare(it) && is_listed(it.with_extension("lkpc"))));
+        let (bare, held): (Vec<_>, Vec<_>) = wanted.cloned().partition(is_bare);
+        let (total, mut writer) =
+            (bare.len() + held.len(), Writer { client, rounds: HashMap::new() });
+        let keep = async |settled: Vec<settle::Settled<'_>>| {
+            for (file, held, proof) in settled {
+                let transaction = held.transaction.clone();
+                let transaction =
+                    transaction.ok_or_else(|| wrong_file(file, "holds no transaction"))?;
+                writer.write(file, transaction, proof.clone()).await?;
+            }
+            Ok(())
+        };
+        let mut unsettled = settle::settle(client, held, self.wait, keep).await?;
+        for file in bare {
+            let (transaction, _) = self.read(&file, client).await?;
+            match self.fetch(client, &transaction, None, output).await {
+                Ok(proof) => writer.write(&file, transaction, proof).await?,
+                // A dead one's exit code would say that all may be replaced.
+                Err(it) if matches!(it.exit(), Exit::Unknown | Exit::Dead) => unsettled.push(file),
+                Err(failure) => return Err(failure),
+            }
+        }
+        settle::report(total, &unsettled, output)
+    }
+
     /// The transaction, and its verified pre-confirmation if the file is one.
-    async fn read(&self, client: &Client) -> Result<(Transaction, Option<Preconfirmation>)> {
-        let (path, bytes) = (&self.file, bytes_in(&self.file)?);
+    async fn read(
+        &self,
+        path: &Path,
+        client: &Client,
+    ) -> Result<(Transaction, Option<Preconfirmation>)> {
+        let bytes = bytes_in(path)?;
         let Some(transaction) = user::transaction_in(&bytes) else {
             let kind = user::kind_of(&bytes);
             return Err(wrong_file(path, &format!("holds no transaction: it is {kind}")));
@@ -156,6 +207,33 @@ impl Args {
             }
             found => found,
         }
+    }
+}
+
+/// Writes many receipts, each beside its own file.
+struct Writer<'a> {
+    client: &'a Client,
+    /// The round that settled each height.
+    rounds: HashMap<Height, Option<FinalRound>>,
+}
+
+impl Writer<'_> {
+    async fn write(
+        &mut self,
+        file: &Path,
+        transaction: Transaction,
+        proof: SettlementProof,
+    ) -> Result {
+        let round = match self.rounds.entry(proof.header.height) {
+            Entry::Occupied(known) => known.into_mut(),
+            Entry::Vacant(new) => new.insert(first_round(self.client, &proof).await),
+        };
+        let round = round.clone().unwrap_or_else(|| proof.round.clone());
+        let settlement = Settlement { transaction, proof, round };
+        settlement.verify(file, self.client, None).await?;
+        let (text, id) = (settlement.receipt().to_text()?, settlement.proof.id.to_string());
+        let path = file.with_extension("receipt.json");
+        Ok(user::write_unless_taken(&path, text.as_bytes(), id.as_bytes())?)
     }
 }
 

@@ -1,5 +1,5 @@
 use std::{
-    fs, io,
+    io,
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -47,61 +47,64 @@ pub async fn run(args: Args, output: Output) -> Result {
     }
     let options = Options { ledger_url: args.ledger, ..Options::default() };
     let client = user::connect(&args.committee, options)?;
-    let mut files = list(args.paths)?;
-    let known = client.committees();
-    let mut held = Vec::from_par_iter(files.par_iter().map(|it| read(it, &known)))
-        .into_iter()
-        .collect::<Result<Vec<_>>>()?;
+    let files = user::list(args.paths, &["lkpc"])?;
     let total = files.len();
-    loop {
-        let mut proofs = Vec::new();
-        let outcome = once_caught_up(async || client.settle_into(&held, &mut proofs).await).await;
-        let created = files.par_iter().zip(&proofs).filter_map(|(file, proof)| {
-            let (path, proof) = (file.with_extension("lksp"), proof.as_ref()?);
-            Some((write(&path, proof, false), path, proof))
+    let keep = async |settled: Vec<Settled<'_>>| {
+        let created = settled.into_par_iter().map(|(file, _, proof)| {
+            let path = file.with_extension("lksp");
+            (write(&path, proof, false), path, proof)
         });
         for (is_new, path, proof) in Vec::from_par_iter(created) {
             if !is_new? {
                 check_existing(&path, proof, &client).await?;
             }
         }
+        Ok(())
+    };
+    report(total, &settle(&client, files, args.wait, keep).await?, output)
+}
+
+/// A pre-confirmation's file, what that holds, and its verified settlement proof.
+pub type Settled<'a> = (&'a Path, &'a Preconfirmation, &'a SettlementProof);
+
+/// Hands `keep` all that has settled, and returns the other files.
+pub async fn settle(
+    client: &Client,
+    mut files: Vec<PathBuf>,
+    waits: bool,
+    mut keep: impl AsyncFnMut(Vec<Settled<'_>>) -> Result,
+) -> Result<Vec<PathBuf>> {
+    let known = client.committees();
+    let mut held = Vec::from_par_iter(files.par_iter().map(|it| read(it, &known)))
+        .into_iter()
+        .collect::<Result<Vec<_>>>()?;
+    loop {
+        let mut proofs = Vec::new();
+        let outcome = once_caught_up(async || client.settle_into(&held, &mut proofs).await).await;
+        let all = files.iter().zip(&held).zip(&proofs);
+        keep(all.filter_map(|((file, it), proof)| Some((&**file, it, proof.as_ref()?))).collect())
+            .await?;
         match outcome {
-            Err(error) if args.wait && error.is_transient() => {}
+            Err(error) if waits && error.is_transient() => {}
             outcome => outcome.map_err(user::explain)?,
         }
         let all = files.into_iter().zip(held).zip(proofs);
         (files, held) = all.filter_map(|(it, proof)| proof.is_none().then_some(it)).unzip();
-        if files.is_empty() || !args.wait {
-            break;
+        if files.is_empty() || !waits {
+            return Ok(files);
         }
         tokio::time::sleep(POLL_INTERVAL).await;
     }
-    let settled = total - files.len();
-    let names = Vec::from_iter(files.iter().map(|file| file.to_string_lossy()));
+}
+
+pub fn report(total: usize, unsettled: &[PathBuf], output: Output) -> Result {
+    let settled = total - unsettled.len();
+    let names = Vec::from_iter(unsettled.iter().map(|file| file.to_string_lossy()));
     let summary = json!({ "settled": settled, "unsettled": names });
     output.print(&summary, format!("settled: {settled} of {total}"))?;
     let Some(first) = names.first() else { return Ok(()) };
     Err(Failure::new(Exit::Unknown, anyhow!("not settled yet: {}, such as {first}", names.len()))
         .advise("run it again after the ledger's next round, or pass --wait"))
-}
-
-fn list(paths: Vec<PathBuf>) -> Result<Vec<PathBuf>> {
-    let (directories, mut files): (Vec<_>, Vec<_>) = paths.into_iter().partition(|it| it.is_dir());
-    for directory in directories {
-        let unreadable = || format!("cannot read {}", directory.display());
-        for entry in fs::read_dir(&directory).with_context(unreadable)? {
-            let path = entry.with_context(unreadable)?.path();
-            if path.extension().is_some_and(|it| it == "lkpc") {
-                files.push(path);
-            }
-        }
-    }
-    if files.is_empty() {
-        return Err(anyhow!("there is no .lkpc file there")).advise("check the directory's name");
-    }
-    files.sort();
-    files.dedup();
-    Ok(files)
 }
 
 /// The certificate is not checked, as a settlement proof does not rest on it.

@@ -21,6 +21,7 @@ from larkspur import (
     Evidence,
     NotYetKnown,
     Options,
+    Order,
     Preconfirmation,
     Refusal,
     Refused,
@@ -958,13 +959,15 @@ async def test_a_stream_is_not_slowed_by_the_refusal_of_a_copy_that_it_has_left_
 
 
 @pytest.mark.parametrize("liar", [refuses("internal"), silent()])
-async def test_one_member_cannot_hide_that_a_token_is_refused(connect, liar, tmp_path):
+async def test_one_member_cannot_hide_that_a_token_is_refused(connect, liar):
     client = await connect(liar, *[refuses("token_expired")] * 3, deadline_s=600)
-    Wallet.create(tmp_path)
-    wallet = Wallet(client, SenderKey.generate(), tmp_path)
+    wallet = Wallet(client, key := SenderKey.generate())
+    order = Order(COMMITTEE.network, key.public, "k", 10**13, b"5")
     async with asyncio.timeout(30):
-        outcomes = [await client.submit(TRANSACTION), await wallet.pay("k", b"5")]
-    assert {(type(it), it.last_refusal.code) for it in outcomes} == {(Unknown, "token_expired")}
+        outcomes = [await client.submit(TRANSACTION), await wallet.pay(order)]
+    assert all(
+        isinstance(it, Unknown) and it.last_refusal.code == "token_expired" for it in outcomes
+    )
 
 
 def own_texts():

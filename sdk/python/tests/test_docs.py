@@ -8,6 +8,7 @@ import re
 import runpy
 import subprocess
 import sys
+import time
 from contextlib import aclosing
 
 import pytest
@@ -15,15 +16,12 @@ from conftest import COMMITTEES, ROOT, needs_stand_in, vector
 
 from larkspur import Client, Transaction
 
-NEW_WALLET = "mkdir -p wallet && touch wallet/larkspur-wallet"
-
 
 def blocks(path):
     return re.findall(r"```python\n(.*?)```", (ROOT / path).read_text(), re.DOTALL)
 
 
 def python(dev, *arguments):
-    subprocess.run(NEW_WALLET, shell=True, cwd=dev.dir, check=True)
     command = [sys.executable, *arguments]
     run = subprocess.run(command, cwd=dev.dir, capture_output=True, text=True, timeout=120)
     assert run.returncode == 0, run.stderr
@@ -33,9 +31,9 @@ def python(dev, *arguments):
 @pytest.mark.parametrize("path", ["sdk/python/README.md", "docs/integrate/python.md"])
 @needs_stand_in
 def test_the_first_program(dev, path):
-    assert NEW_WALLET in (ROOT / path).read_text()
-    assert "confirmed at" in (output := python(dev, "-c", blocks(path)[0]))
-    assert python(dev, "-c", blocks(path)[0]) == output, "it paid again"
+    output = "".join(python(dev, "-c", blocks(path)[0]) for _ in range(2))
+    positions = re.findall(r"^(?:confirmed|settled) at (.*)", output, re.MULTILINE)
+    assert len(positions) == 8 and len(set(positions)) == 1, "it paid again"
     assert len(blocks(path)[0].splitlines()) < 30
 
 
@@ -55,6 +53,12 @@ async def test_the_rest_of_the_guide(dev, monkeypatch):
             )
             if running:
                 await running
+        digits = f"{time.time_ns() // 1_000_000:012x}"
+        request_id = f"{digits[:8]}-{digits[8:]}-7cc3-98c4-dc0c0c07398f"
+        paid = await names["pay"](names["Wallet"](client, names["key"]), request_id)
+        files = paid.proof.encoded, paid.transaction.encoded
+        settled = await names["be_paid"](*files, b"pay 5 for " + request_id.encode())
+        assert settled.position == paid.position
     verifier = names["Verifier"](COMMITTEES["of_4"])
     assert names["culprits"](verifier, vector("evidence", "another parent"))
 

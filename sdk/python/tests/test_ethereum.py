@@ -21,6 +21,7 @@ from larkspur import (
     Invalid,
     NotYetKnown,
     Options,
+    Order,
     Refusal,
     SenderKey,
     SettlementProof,
@@ -87,22 +88,21 @@ async def test_only_a_ledger_only_transaction_is_found_dead_without_the_callers_
         assert isinstance(await client.wait_fate(ledger_only), Dead)
 
 
-async def test_a_wallet_keeps_the_ledgers_proof_and_a_merchant_checks_it_with_a_node(
-    chain, tmp_path
-):
+async def test_a_wallet_gives_the_ledgers_proof_and_a_merchant_checks_it_with_a_node(chain):
     class Unanswered(Client):
-        async def submit(self, transaction):
-            await super().submit(transaction)
-            await asyncio.Future()
+        async def send(self, transaction):
+            await (await super().send(transaction))
+            return asyncio.Future()
 
-    Wallet.create(tmp_path)
+    order = Order(chain.committee.network, KEY.public, "k", int(time.time()) * 1000 + 20_000, b"5")
     options = Options(ethereum_url=chain.ethereum_url, deadline_s=TIMEOUT_S)
     async with Unanswered(chain.committee, options) as client:
-        paid = await Wallet(client, KEY, tmp_path).pay("k", b"5")
+        paid = await Wallet(client, KEY).pay(order)
+        assert isinstance(paid.proof, SettlementProof)
         expected = {"sender": None, "payload": b"5", "transaction": paid.transaction.encoded}
         assert await client.verify_payment(paid.proof.encoded, **expected) == paid
     async with Client(chain.committee) as without_node:
-        assert await Wallet(without_node, KEY, tmp_path).cancel("k") == paid
+        assert (await Wallet(without_node, KEY).outcome(order)).position == paid.position
 
 
 async def force(client, transaction):

@@ -9,7 +9,6 @@ from contextlib import AsyncExitStack, aclosing, suppress
 from dataclasses import dataclass
 from functools import partial
 from hashlib import sha256
-from pathlib import Path
 from types import SimpleNamespace
 from typing import Any
 from unittest.mock import AsyncMock
@@ -27,6 +26,7 @@ from larkspur import (
     Confirmed,
     Invalid,
     Options,
+    Order,
     Preconfirmation,
     Refusal,
     SafetyViolation,
@@ -277,34 +277,23 @@ async def test_a_ledger_that_has_moved_is_found_through_the_members() -> None:
 
 @pytest.mark.parametrize("at_members", [2, 0])
 async def test_a_frozen_server_does_not_hold_up_a_large_payment(
-    network: Start, at_members: int, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+    network: Start, at_members: int, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     async def frozen(*_: object) -> None:
         await asyncio.Future()
 
     world, _ = await network(0, at_members)
-    Wallet.create(tmp_path)
     async with AsyncExitStack() as stack:
         client = Client(world.pinned, Options(deadline_s=600 if at_members else 0.1))
         stack.push_async_exit(client)
         monkeypatch.setattr(client._catch_up._ledgers()[0], "call", frozen)
-        monkeypatch.setattr(client, "submit", AsyncMock(side_effect=RuntimeError("it was sent")))
-        paying = Wallet(client, SenderKey.generate(), tmp_path).pay("k", bytes(65_537))
-        with pytest.raises(Exception, match="it was sent" if at_members else "oversized"):
+        monkeypatch.setattr(client, "send", AsyncMock(side_effect=RuntimeError("it was sent")))
+        # Only the members can say whether the limit has been raised.
+        key = SenderKey.generate()
+        order = Order(world.pinned.network, key.public, "k", 10**13, bytes(65_537))
+        paying = Wallet(client, key).pay(order)
+        with pytest.raises(RuntimeError, match="it was sent"):
             await asyncio.wait_for(paying, 30)
-
-
-async def test_a_wallet_asks_for_a_raised_limit_before_it_refuses_a_lifetime(
-    network: Start, tmp_path: Path
-) -> None:
-    world, _ = await network(0, 2)
-    Wallet.create(tmp_path)
-    async with AsyncExitStack() as stack:
-        stack.push_async_exit(client := Client(world.pinned))
-        wallet = Wallet(client, SenderKey.generate(), tmp_path, lifetime_ms=1 << 40)
-        with pytest.raises(ValueError, match="max_lifetime_ms"):
-            await wallet.pay("k", b"5")
-        assert client.committee.epoch == 3
 
 
 @pytest.mark.parametrize("knows", [(2, 0), (0, 2)])

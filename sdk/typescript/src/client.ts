@@ -25,7 +25,7 @@ import { asFinal, type CertificateKind } from "./proof/header.js";
 import { type Preconfirmation, upgraded } from "./proof/preconfirmation.js";
 import type { Transaction } from "./proof/transaction.js";
 import { type Code, isFinal, type Refusal } from "./refusal.js";
-import type { Sender } from "./sender.js";
+import type { RemoteSender, Sender } from "./sender.js";
 import { Slots } from "./slots.js";
 import { abortable, type Call, type Submitter, type Token } from "./transport.js";
 import { SafetyViolation } from "./violation.js";
@@ -156,7 +156,7 @@ export class Client {
   }
 
   /** A new stream, whose transactions keep their order through any failover. */
-  stream(sender: Sender, options: StreamOptions = {}): OrderedStream {
+  stream(sender: Sender | RemoteSender, options: StreamOptions = {}): OrderedStream {
     expect(typeof sender?.sign === "function", "the sender", "a Sender");
     expectCallOptions(options);
     expectDuration(options.lifetimeMs, "lifetimeMs");

@@ -44,7 +44,8 @@ export {
   verifySettlementProof,
 } from "./proof/settlement.js";
 export { type Transaction, verifyTransaction } from "./proof/transaction.js";
-export { Sender, type SignOptions } from "./sender.js";
+export { Order, type OrderFields } from "./order.js";
+export { RemoteSender, Sender, type SignOptions } from "./sender.js";
 export { Verifier } from "./verifier.js";
 
 // Online.
@@ -64,10 +65,4 @@ export { SettledElsewhere } from "./settled.js";
 export { type Code, Refusal, type Retry } from "./refusal.js";
 export type { Token } from "./transport.js";
 export { ForkError, SafetyViolation } from "./violation.js";
-export {
-  type Payment,
-  Wallet,
-  WalletError,
-  type WalletOptions,
-  type WalletStore,
-} from "./wallet.js";
+export { type Payment, Wallet, type WalletOptions } from "./wallet.js";

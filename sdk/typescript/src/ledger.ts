@@ -22,7 +22,6 @@ import {
   readLines,
 } from "./http.js";
 import { Members, noAnswer } from "./members.js";
-import { Newest } from "./newest.js";
 import type { Committee } from "./proof/committee.js";
 import { Committees, type Trusted } from "./proof/epochs.js";
 import { ensure, ProofError } from "./proof/error.js";
@@ -47,7 +46,6 @@ import {
 } from "./proof/settlement.js";
 import { checkSigned, type Transaction } from "./proof/transaction.js";
 import { type Code, isFinal, Refusal } from "./refusal.js";
-import type { Salts } from "./salts.js";
 import { Searches, type Source } from "./search.js";
 import { Sender } from "./sender.js";
 import { MAX_TIMER_MS, Scope, sleep, within } from "./time.js";
@@ -183,7 +181,7 @@ export class Ledger {
     expectBytes(proof, "the proof");
     expectCallOptions(options);
     if (!roundIn(proof)) await this.#refreshIfDue(options);
-    const paid = await this.verifyOwn(proof, expected, options);
+    const paid = await this.#verifyOwn(proof, expected, options);
     if (!paid.preconfirmation) return paid;
     const { epoch, logTimeMs } = paid.preconfirmation.certified.header;
     if (epoch === this.committee.epoch || Date.now() - Number(logTimeMs) < RECENT_MS) return paid;
@@ -206,8 +204,8 @@ export class Ledger {
     if (!isDone) throw noAnswer();
   }
 
-  /** @internal The same for a proof that no stranger can have made with retired keys. */
-  async verifyOwn(
+  /** The same for a proof that no stranger can have made with retired keys. */
+  async #verifyOwn(
     proof: Uint8Array,
     expected: ExpectedPayment,
     options: CallOptions = {},
@@ -456,36 +454,6 @@ export class Ledger {
     const inclusion = await this.inclusion(position, options);
     const isProved = inclusion?.id === transaction.id && inclusion.stage.startsWith("settled");
     return isProved ? { status: "settled", inclusion } : { status: "unknown" };
-  }
-
-  /**
-   * The members' log time now, by which their epoch is learnt too. Only `signal` limits the wait.
-   * @internal
-   */
-  async presentMs(memberUrls: readonly string[] | undefined, signal: AbortSignal): Promise<number> {
-    const urls = () => memberUrls ?? this.#memberUrls();
-    const newest = new Newest(this.#epochs, new Members(this.committees, urls, POLL_MS));
-    for (; ; await sleep(POLL_MS, signal)) {
-      signal.throwIfAborted();
-      const presentMs = await newest.presentMs(signal);
-      if (presentMs !== undefined) return Number(presentMs);
-      this.#epochs.suspectAChange(urls());
-    }
-  }
-
-  /**
-   * All that may be `wallet`'s in the log at `untilMs`, and that expires from `fromMs` on. It waits
-   * until the log has settled that far.
-   * @internal
-   */
-  async sentBy(wallet: Salts, fromMs: bigint, untilMs: bigint, signal: AbortSignal) {
-    for (const options = { signal, timeoutMs: Infinity }; ; await sleep(POLL_MS, signal)) {
-      const round = await this.finalRound(options);
-      if (!round || round.closedMs < untilMs || round.settledLogTimeMs < untilMs) continue;
-      return this.#search(options, (source) =>
-        this.#searches.sentBy(wallet, fromMs, untilMs, round, source),
-      );
-    }
   }
 
   async #search<T>(options: CallOptions, read: (source: Source) => Promise<T>): Promise<T> {

@@ -26,25 +26,15 @@ export class Newest {
 
   /** The highest certified height that f+1 members in sync show, so that an honest one is among them. */
   async survey(signal: AbortSignal): Promise<bigint | undefined> {
-    await this.#survey(SURVEY_TIMEOUT_MS, signal);
-    return this.header?.height;
-  }
-
-  /** The newest log time, or `undefined` unless f+1 members in sync have just answered. */
-  async presentMs(signal: AbortSignal): Promise<bigint | undefined> {
-    return (await this.#survey(STATUS_TIMEOUT_MS, signal)) ? this.header?.logTimeMs : undefined;
-  }
-
-  async #survey(timeoutMs: number, signal: AbortSignal): Promise<boolean> {
     const scope = new Scope(signal);
     let inSync = 0;
     const answers = this.members.urls.map(async (url) => {
-      const shown = await this.#ask(url, timeoutMs, scope.signal);
+      const shown = await this.#ask(url, SURVEY_TIMEOUT_MS, scope.signal);
       if (shown?.isInSync && ++inSync === this.members.weakQuorum) scope.close();
     });
     await Promise.all(answers);
     scope.close();
-    return inSync >= this.members.weakQuorum;
+    return this.header?.height;
   }
 
   /** What the member showed, if its header is valid. */

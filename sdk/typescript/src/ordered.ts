@@ -8,8 +8,6 @@
 // it is the head. And a stream never skips a transaction, since whoever has seen that one could
 // submit it behind the later ones: if one ends unconfirmed, the stream is *broken*.
 
-import { utf8ToBytes } from "@noble/hashes/utils.js";
-
 import { expectTransaction } from "./arguments.js";
 import type { Outcome } from "./client.js";
 import { backoffMs, IN_DOUBT, type Members, NEVER_TAKEN, noAnswer } from "./members.js";
@@ -17,7 +15,7 @@ import type { Committee } from "./proof/committee.js";
 import type { Preconfirmation } from "./proof/preconfirmation.js";
 import { ID_BYTES, type Transaction } from "./proof/transaction.js";
 import { asRefusal, isFinal, Refusal } from "./refusal.js";
-import { defaultLifetimeMs, type Sender } from "./sender.js";
+import { defaultLifetimeMs, draft, payloadBytes, RemoteSender, type Sender } from "./sender.js";
 import type { Slots } from "./slots.js";
 import type { Call } from "./transport.js";
 
@@ -73,7 +71,7 @@ interface Item {
  */
 export class OrderedStream {
   readonly #carrier: Carrier;
-  readonly #sender: Sender;
+  readonly #sender: Sender | RemoteSender;
   readonly #lifetimeMs: number;
   readonly #timeoutMs: number;
   #isBroken = false;
@@ -99,7 +97,12 @@ export class OrderedStream {
   #lateMs = -Infinity;
   #timer: ReturnType<typeof setTimeout> | undefined;
 
-  constructor(carrier: Carrier, sender: Sender, timeoutMs: number, lifetimeMs?: number) {
+  constructor(
+    carrier: Carrier,
+    sender: Sender | RemoteSender,
+    timeoutMs: number,
+    lifetimeMs?: number,
+  ) {
     this.#carrier = carrier;
     this.#sender = sender;
     this.#timeoutMs = timeoutMs;
@@ -122,14 +125,30 @@ export class OrderedStream {
    * later, so that they can be named.
    */
   sign(payload: Uint8Array | string): Transaction {
-    const data = typeof payload === "string" ? utf8ToBytes(payload) : payload;
+    if (this.#sender instanceof RemoteSender) {
+      throw new TypeError("with a RemoteSender, use `await stream.signAsync(payload)`");
+    }
+    return this.#sender.complete(this.#next(payload));
+  }
+
+  /**
+   * `sign`, for a `RemoteSender`. The transaction takes its place in the stream at once, so many can be
+   * signed together. If one fails, submit none of the later ones.
+   */
+  async signAsync(payload: Uint8Array | string): Promise<Transaction> {
+    return this.#sender.complete(this.#next(payload));
+  }
+
+  #next(payload: Uint8Array | string): Transaction {
+    const data = payloadBytes(payload);
     const [{ committee }, previous] = [this.#carrier, this.#lastSigned];
     const expiryMs = this.#nextExpiryMs(committee.parameters.maxLifetimeMs);
     const hasRoom = data.length + ID_BYTES <= committee.parameters.maxPayloadBytes;
     const lasts =
       previous && (previous.expiryMs / 1000n) * 1000n >= this.#lastSignedMs + this.#lifetimeMs / 2;
     const after = hasRoom && lasts ? previous.id : undefined;
-    this.#lastSigned = this.#sender.sign(committee, data, { committeeOnly: true, after, expiryMs });
+    const options = { committeeOnly: true, after, expiryMs };
+    this.#lastSigned = draft(committee, this.#sender.publicKey, data, options);
     return this.#lastSigned;
   }
 

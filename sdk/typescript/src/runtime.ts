@@ -4,7 +4,6 @@
 import { type Runner, TASKS } from "./tasks.js";
 import type { Committee } from "./proof/committee.js";
 import type { HttpRequest, OpenStream } from "./transport.js";
-import type { Directory } from "./wallet-store.js";
 
 /** A certificate check blocks the thread here, so a feed spaces its checks by this much. */
 export const DEFAULT_CHECK_EVERY_MS: number = 100;
@@ -29,10 +28,6 @@ async function* bodyOf(response: Response): AsyncGenerator<Uint8Array, void> {
     if (done) return;
     yield value;
   }
-}
-
-export function openDirectory(_path: string, _isNew = false): Directory {
-  throw new TypeError("a browser has no directories: give the wallet a WalletStore");
 }
 
 /** Browsers cannot speak gRPC. */

@@ -11,9 +11,8 @@ import {
   verifyFinalRound,
   verifyInbox,
 } from "./proof/settlement.js";
-import { readTransaction, type Transaction } from "./proof/transaction.js";
+import type { Transaction } from "./proof/transaction.js";
 import { Refusal, refusalIn } from "./refusal.js";
-import { Salts } from "./salts.js";
 import { Scope } from "./time.js";
 import type { Verifier } from "./verifier.js";
 
@@ -32,10 +31,9 @@ export interface Source {
   roundDigest(round: bigint): Promise<Hex | undefined>;
 }
 
-/** The transactions that a search looks for: those of an author that expire in a range. */
+/** The transactions that a search looks for: those of a sender that expire in a range. */
 interface Subject {
-  /** A sender, or a wallet with any of its senders. */
-  readonly author: Hex | Salts;
+  readonly sender: Hex;
   readonly fromMs: bigint;
   readonly beforeMs: bigint;
 }
@@ -58,14 +56,8 @@ export class Searches {
     source: Source,
   ): Promise<Position | undefined> {
     const fromMs = expiryMs - (expiryMs % INTERVAL_MS);
-    const subject = { author: sender, fromMs, beforeMs: fromMs + INTERVAL_MS };
+    const subject = { sender, fromMs, beforeMs: fromMs + INTERVAL_MS };
     return (await this.#search(subject, expiryMs, round, source)).found.get(id);
-  }
-
-  /** `round` is verified, and has settled past `untilMs`. */
-  async sentBy(wallet: Salts, fromMs: bigint, untilMs: bigint, round: FinalRound, source: Source) {
-    const subject = { author: wallet, fromMs, beforeMs: 1n << 64n };
-    return [...(await this.#search(subject, untilMs, round, source)).transactions];
   }
 
   #search(subject: Subject, untilMs: bigint, round: FinalRound, source: Source): Promise<Search> {
@@ -82,8 +74,8 @@ export class Searches {
   }
 
   #keptFor(subject: Subject): Kept {
-    const [all, { author, fromMs, beforeMs }] = [this.#bySubject, subject];
-    const name = [typeof author === "string" ? author : author.walletId, fromMs, beforeMs].join();
+    const [all, { sender, fromMs }] = [this.#bySubject, subject];
+    const name = `${sender} ${fromMs}`;
     const kept = all.get(name) ?? { turn: Promise.resolve(new Search(subject)), wantedUntilMs: 0 };
     if (!all.has(name) && all.size === MAX_SEARCHES) {
       const spare = [...all].find(([, it]) => it.wantedUntilMs <= performance.now());
@@ -102,7 +94,6 @@ export class Search {
   /** The last round whose forced transactions were read. */
   #round: FinalRound | undefined;
   readonly found = new Map<Hex, Position>();
-  readonly transactions: Transaction[] = [];
 
   constructor(readonly subject: Subject) {}
 
@@ -124,24 +115,15 @@ export class Search {
     return this;
   }
 
-  #covers(transaction: Transaction): boolean {
-    const { author, fromMs, beforeMs } = this.subject;
-    if (transaction.expiryMs < fromMs || transaction.expiryMs >= beforeMs) return false;
-    return typeof author === "string"
-      ? transaction.sender === author
-      : author.mayHaveMade(transaction);
+  #covers({ sender, expiryMs }: Transaction): boolean {
+    const { subject } = this;
+    return sender === subject.sender && expiryMs >= subject.fromMs && expiryMs < subject.beforeMs;
   }
 
-  add(position: Position, { id, bytes }: Transaction): void {
+  add(position: Position, { id }: Transaction): void {
     const known = this.found.get(id);
     // An earlier call may have read its forced slot, which an earlier position makes void.
     if (!known || position.compare(known) < 0) this.found.set(id, position);
-    if (known) return;
-    // A fate needs only positions.
-    if (this.subject.author instanceof Salts) {
-      // A copy, as the original would keep its whole batch in memory.
-      this.transactions.push(decode(new Uint8Array(bytes), readTransaction));
-    }
   }
 
   async #readBatches(untilMs: bigint, round: FinalRound, source: Source): Promise<Header> {

@@ -1,12 +1,14 @@
 // Signing transactions, in the format of section 4 of docs/spec/formats.md.
 
-import { concatBytes, randomBytes, utf8ToBytes } from "@noble/hashes/utils.js";
+import { concatBytes, isBytes, randomBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 
 import { type Ed25519Signer, ed25519Signer, fromHex, toHex } from "#primitives";
 import { runnerFor } from "#runtime";
 
 import { type Hex, u32, u64, VERSION } from "./proof/codec.js";
 import type { Committee } from "./proof/committee.js";
+import { ed25519Holds } from "./proof/crypto.js";
+import { ensure } from "./proof/error.js";
 import { withJson } from "./proof/json.js";
 import {
   BYTES_BEFORE_PAYLOAD,
@@ -64,6 +66,7 @@ export class Sender {
 
   /** From a secret seed of 32 bytes, or else with a new random key. */
   constructor(seed: Uint8Array = randomBytes(32)) {
+    if (!isBytes(seed)) throw new TypeError("a seed is a Uint8Array");
     if (seed.length !== 32) throw new RangeError("a seed has 32 bytes");
     this.#seed = new Uint8Array(seed);
     this.#signer = ed25519Signer(seed);
@@ -72,7 +75,11 @@ export class Sender {
 
   /** Signs `payload`, as UTF-8 if it is a string. Throws `oversized` if no member would take it. */
   sign(committee: Committee, payload: Uint8Array | string, options: SignOptions = {}): Transaction {
-    const transaction = this.#unsigned(committee, payload, options);
+    return this.complete(draft(committee, this.publicKey, payload, options));
+  }
+
+  /** @internal Signs what `unsigned` has made. */
+  complete(transaction: Transaction): Transaction {
     return withSignature(transaction, this.#signer.sign(signedMessage(transaction.id)));
   }
 
@@ -85,7 +92,9 @@ export class Sender {
     payloads: readonly (Uint8Array | string)[],
     options: SignOptions = {},
   ): Promise<Transaction[]> {
-    const transactions = payloads.map((payload) => this.#unsigned(committee, payload, options));
+    const transactions = payloads.map((payload) =>
+      draft(committee, this.publicKey, payload, options),
+    );
     const tasks = [];
     for (let start = 0; start < transactions.length; start += SIGNATURES_PER_TASK) {
       tasks.push(
@@ -106,54 +115,118 @@ export class Sender {
       withSignature(each, signatures.subarray(64 * index, 64 * index + 64)),
     );
   }
+}
 
-  /** Its signature is still zero. */
-  #unsigned(committee: Committee, payload: Uint8Array | string, options: SignOptions): Transaction {
-    const data = typeof payload === "string" ? utf8ToBytes(payload) : payload;
-    const { after } = options;
-    if (after !== undefined && !/^[0-9a-f]{80}$/.test(after)) {
-      throw new RangeError("after must be a transaction's id: 80 hex digits in lower case");
+/** A sender whose key is in a KMS, an HSM or a browser's key store. */
+export class RemoteSender {
+  readonly #sign: (message: Uint8Array) => Promise<Uint8Array | ArrayBuffer>;
+
+  /**
+   * `sign` gets a message of 47 bytes, and must sign those very bytes with Ed25519. Its signatures are
+   * verified, and its errors are passed on. It need not be deterministic, as no id covers a signature.
+   */
+  constructor(
+    readonly publicKey: Hex,
+    sign: (message: Uint8Array) => Promise<Uint8Array | ArrayBuffer>,
+  ) {
+    const isKey = typeof publicKey === "string" && /^[0-9a-f]{64}$/.test(publicKey);
+    if (!isKey || typeof sign !== "function") {
+      throw new TypeError("give the public key as 64 hex digits in lower case, and a function");
     }
-    checkSize(committee, data, after);
-    const lifetimeMs = defaultLifetimeMs(committee);
-    const { expiryMs = BigInt(Date.now() + lifetimeMs), salt = randomSalt() } = options;
-    const { ledgerOnly = false } = options;
-    const committeeOnly = after !== undefined || (options.committeeOnly ?? false);
-    if (ledgerOnly && committeeOnly) {
-      throw new RangeError(
-        "a transaction cannot be both ledger-only and committee-only or ordered",
-      );
-    }
-
-    // The offsets are those of the specification's table.
-    const payloadAt = BYTES_BEFORE_PAYLOAD + (after ? ID_BYTES : 0);
-    const bodyLength = payloadAt + data.length;
-    const bytes = new Uint8Array(bodyLength + 64);
-    bytes[0] = VERSION;
-    bytes[1] = after ? ORDERED : ledgerOnly ? LEDGER_ONLY : committeeOnly ? COMMITTEE_ONLY : 0;
-    bytes.set(fromHex(committee.network), 2);
-    bytes.set(u64(expiryMs), 10);
-    bytes.set(this.#signer.publicKey, 18);
-    bytes.set(u64(salt), 50);
-    bytes.set(u32(bodyLength - BYTES_BEFORE_PAYLOAD), 58);
-    if (after) bytes.set(fromHex(after), BYTES_BEFORE_PAYLOAD);
-    bytes.set(data, payloadAt);
-    const id = idOf(expiryMs, bytes.subarray(0, bodyLength));
-
-    return withJson({
-      id,
-      ledgerOnly,
-      committeeOnly,
-      after,
-      network: committee.network,
-      expiryMs,
-      sender: this.publicKey,
-      salt,
-      payload: bytes.subarray(payloadAt, bodyLength),
-      signature: bytes.subarray(bodyLength),
-      bytes,
-    });
+    this.#sign = sign;
   }
+
+  /** As `Sender.sign`. */
+  async sign(
+    committee: Committee,
+    payload: Uint8Array | string,
+    options: SignOptions = {},
+  ): Promise<Transaction> {
+    return this.complete(draft(committee, this.publicKey, payload, options));
+  }
+
+  /** @internal Signs what `unsigned` has made. */
+  async complete(transaction: Transaction): Promise<Transaction> {
+    const signature = new Uint8Array(await this.#sign(signedMessage(transaction.id)));
+    const holds =
+      signature.length === 64 &&
+      ed25519Holds(this.publicKey, signedMessage(transaction.id), signature);
+    ensure(holds, "bad_signature", "the remote signature is not plain Ed25519 by that key");
+    return withSignature(transaction, signature);
+  }
+}
+
+export function payloadBytes(payload: Uint8Array | string): Uint8Array {
+  if (typeof payload === "string") return utf8ToBytes(payload);
+  if (isBytes(payload)) return payload;
+  throw new TypeError("a payload is a Uint8Array or a string");
+}
+
+/** `unsigned`, with the options checked and their defaults filled in. */
+export function draft(
+  committee: Committee,
+  sender: Hex,
+  payload: Uint8Array | string,
+  options: SignOptions,
+): Transaction {
+  const [data, { after, ledgerOnly }] = [payloadBytes(payload), options];
+  if (after !== undefined && !/^[0-9a-f]{80}$/.test(after)) {
+    throw new RangeError("after must be a transaction's id: 80 hex digits in lower case");
+  }
+  checkSize(committee, data, after);
+  const { expiryMs = BigInt(Date.now() + defaultLifetimeMs(committee)), salt = randomSalt() } =
+    options;
+  if (typeof expiryMs !== "bigint" || typeof salt !== "bigint") {
+    throw new TypeError("expiryMs and salt must each be a bigint");
+  }
+  const committeeOnly = after !== undefined || options.committeeOnly;
+  if (ledgerOnly && committeeOnly) {
+    throw new RangeError("a transaction cannot be both ledger-only and committee-only or ordered");
+  }
+  return unsigned(committee.network, sender, data, {
+    expiryMs,
+    salt,
+    ledgerOnly,
+    committeeOnly,
+    after,
+  });
+}
+
+/** A transaction with its final id, and zeros for a signature. */
+export function unsigned(
+  network: Hex,
+  sender: Hex,
+  data: Uint8Array,
+  options: SignOptions & { expiryMs: bigint; salt: bigint },
+): Transaction {
+  const { expiryMs, salt, ledgerOnly = false, committeeOnly = false, after } = options;
+  // The offsets are those of the specification's table.
+  const payloadAt = BYTES_BEFORE_PAYLOAD + (after ? ID_BYTES : 0);
+  const bodyLength = payloadAt + data.length;
+  const bytes = new Uint8Array(bodyLength + 64);
+  bytes[0] = VERSION;
+  bytes[1] = after ? ORDERED : ledgerOnly ? LEDGER_ONLY : committeeOnly ? COMMITTEE_ONLY : 0;
+  bytes.set(fromHex(network), 2);
+  bytes.set(u64(expiryMs), 10);
+  bytes.set(fromHex(sender), 18);
+  bytes.set(u64(salt), 50);
+  bytes.set(u32(bodyLength - BYTES_BEFORE_PAYLOAD), 58);
+  if (after) bytes.set(fromHex(after), BYTES_BEFORE_PAYLOAD);
+  bytes.set(data, payloadAt);
+
+  return withJson({
+    id: idOf(expiryMs, bytes.subarray(0, bodyLength)),
+    ledgerOnly,
+    committeeOnly,
+    after,
+    network,
+    expiryMs,
+    sender,
+    salt,
+    payload: bytes.subarray(payloadAt, bodyLength),
+    signature: bytes.subarray(bodyLength),
+    bytes,
+  });
 }
 
 function withSignature(transaction: Transaction, signature: Uint8Array): Transaction {

@@ -1,9 +1,6 @@
 // A client that pinned the first committee file, while the committee changes.
 
 import assert from "node:assert/strict";
-import { mkdtempSync, rmSync } from "node:fs";
-import { tmpdir } from "node:os";
-import { join } from "node:path";
 import { test } from "node:test";
 
 import {
@@ -11,6 +8,7 @@ import {
   Committees,
   ForkError,
   Ledger,
+  Order,
   SafetyViolation,
   Sender,
   verifyEvidence,
@@ -202,12 +200,13 @@ for (const members of [2, "old"]) {
     const [{ pinned }, { urls }] = [await network(t, { members }), await serve(t, freezes)];
     const client = new Client(pinned, { ledgerUrl: urls[0] });
     client.submit = () => Promise.reject(new Error("it was sent"));
-    const dir = mkdtempSync(join(tmpdir(), "wallet-"));
-    t.after(() => rmSync(dir, { recursive: true }));
-    await Wallet.create(dir);
-    const [wallet, isRaised] = [new Wallet(client, new Sender(), dir), members !== "old"];
-    const paying = wallet.pay("k", new Uint8Array(65_537), { timeoutMs: isRaised ? 60_000 : 100 });
-    await assert.rejects(within(30_000, paying), isRaised ? /it was sent/ : { code: "oversized" });
+    // Only the members can say whether the limit has been raised.
+    const [sender, payload] = [new Sender(), new Uint8Array(65_537)];
+    const fields = { network: pinned.network, name: "k", deadlineMs: Date.now() + 60_000, payload };
+    const paying = new Wallet(client, sender).pay(
+      new Order({ sender: sender.publicKey, ...fields }),
+    );
+    await assert.rejects(within(30_000, paying), /it was sent/);
   });
 }
 

@@ -34,8 +34,6 @@ test("the guide's code runs against the packed SDK", needsStandIn, async (t) => 
   await install(network.scratch);
 
   const guide = readFileSync(join(root, "../../docs/integrate/typescript.md"), "utf8");
-  const [, newWallet] = /`(mkdir .*?)`/.exec(guide);
-  await run("sh", ["-c", newWallet], { cwd: network.scratch });
   const code = [...guide.matchAll(/^```js\n(.*?)^```/gms)].map(([, block]) => block).join("\n");
   writeFileSync(join(network.scratch, "pay.mjs"), code);
   const env = { ...process.env, LARKSPUR_COMMITTEE: network.committeePath };
@@ -45,7 +43,7 @@ test("the guide's code runs against the packed SDK", needsStandIn, async (t) => 
   assert.ok(first.split("\n").length < 30);
   writeFileSync(join(network.scratch, "pay.mjs"), first);
   const again = await run(process.execPath, ["pay.mjs"], { cwd: network.scratch, env });
-  assert.match(again.stdout, /^paid at (\d+:\d+)\nthe payment settled at \1\n$/);
+  assert.match(again.stdout, /^paid at (\d+:\d+)\npaid at \1\nthe payment settled at \1\n$/);
   assert.ok(stdout.startsWith(again.stdout), "it paid again");
 
   const [, position] = /^confirmed at (\d+:\d+)$/m.exec(stdout);

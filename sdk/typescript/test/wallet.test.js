@@ -1,18 +1,18 @@
-// The wallet against a real committee, whose log says how often each payment was made.
+// The wallet against a real committee, whose log says how often each order was paid.
 
 import assert from "node:assert/strict";
-import { execSync, spawn } from "node:child_process";
-import { createHash, randomUUID } from "node:crypto";
+import { spawn } from "node:child_process";
+import { randomUUID } from "node:crypto";
 import { once } from "node:events";
-import fs from "node:fs";
-import { join } from "node:path";
 import { after, describe, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
 import {
   Client,
   Committee,
+  Order,
   Refusal,
+  RemoteSender,
   Sender,
   verifyBatch,
   verifyPayment,
@@ -29,23 +29,32 @@ const committee = Committee.parse(network.committeeText);
 const [client, ledger] = [new Client(committee), new Ledger(committee)];
 after(() => (client.close(), network.stop()));
 
-const SEED = new Uint8Array(32).fill(7);
-const sender = new Sender(SEED);
+const sender = new Sender(new Uint8Array(32).fill(7));
+const PATIENT = { timeoutMs: 120_000 };
 const refused = (code) => ({ status: "refused", refusal: new Refusal(code, code) });
-const crash = () => Promise.reject(new Error("crash"));
-const silent = async (_, { signal }) => {
-  await once(signal, "abort");
-  signal.throwIfAborted();
+const never = () => assert.fail("it must not be called");
+const silent = () => new Promise(() => {});
+/** Frozen members: a submission ends at its timeout. */
+const frozen = async (_, { timeoutMs, signal }) => {
+  await sleep(timeoutMs, undefined, { signal });
+  return { ...refused("unreachable"), status: "unknown" };
 };
 
-const clientWith = (submit) => ({ committee, committees: client.committees, options: {}, submit });
-
-async function newDirectory() {
-  const dir = join(network.scratch, randomUUID());
-  return Wallet.create(dir).then(() => dir);
+/** A new wallet, with some of its client's and its ledger's calls replaced. */
+function walletWith({ key = sender, ...calls } = {}) {
+  const real = (of, names) =>
+    Object.fromEntries(names.map((it) => [it, calls[it] ?? of[it].bind(of)]));
+  const through = { options: {}, ...real(client, ["submit", "lookup"]) };
+  Object.defineProperty(through, "committee", { get: () => client.committee });
+  return new Wallet(through, key, { ledger: real(ledger, ["fate", "force"]) });
 }
 
-/** The ids in the log that have this payload. */
+function orderFor(payload, inMs = 200_000, fields = {}) {
+  const own = { network: committee.network, sender: sender.publicKey, name: "k" };
+  return new Order({ ...own, deadlineMs: Date.now() + inMs, payload, ...fields });
+}
+
+/** The id at each position that has this payload. */
 async function inLog(payload) {
   const { preconfirmation: last } = await client.submit(sender.sign(committee, "the last"));
   const ids = [];
@@ -57,39 +66,24 @@ async function inLog(payload) {
   }
 }
 
-/** `tell` returns the payment, which must be all that the log has of it. `faulty` has its own `submit`. */
-function story(name, tell, options = {}) {
-  test(name, options, async () => {
-    const payload = `pay 5 ${randomUUID()}`;
-    const dir = await newDirectory();
-    const faulty = (submit, lifetimeMs) =>
-      new Wallet(clientWith(submit), sender, dir, { ledger, lifetimeMs });
-    const payment = await tell({
-      wallet: new Wallet(client, sender, dir, committee.ledger.contract && { ledger }),
-      faulty,
-      payload,
-      dir,
+/** `tell` returns what callers were told of one order. The log must have just that order's `attempt`. */
+function story(name, tell, { inMs, attempt = 0, skip, ...fields } = {}) {
+  test(name, { skip }, async () => {
+    const order = orderFor(`pay 5 ${randomUUID()}`, inMs, {
+      tries: 24,
+      stepMs: 200_000,
+      ...fields,
     });
-    assert.notEqual(payment.status, "unknown");
-    if (payment.status === "paid") await ledger.waitSettled(payment.transaction.id);
-    assert.deepEqual(
-      await inLog(payload),
-      payment.status === "paid" ? [payment.transaction.id] : [],
-    );
-    assert.deepEqual(await faulty(crash).unfinished(), []);
-    // The outcome is saved, so it needs no member any more.
-    assert.deepEqual(await faulty(crash).cancel("k"), await faulty(crash).pay("k", payload));
-    assert.equal((await faulty(crash).cancel("k")).status, payment.status);
-    if (payment.status !== "paid") return;
-    const expected = { sender: sender.publicKey, payload, transaction: payment.transaction.bytes };
-    assert.deepEqual(
-      (await new Ledger(committee).verifyPayment(payment.proof, expected)).position,
-      payment.position,
-    );
-    assert.equal(fs.readFileSync(join(dir, "epoch.1.json"), "utf8"), network.committeeText);
-    const nobody = "http://127.0.0.1:0";
-    const restarted = new Client(committee, { memberUrls: [nobody], ledgerUrl: nobody });
-    expect("paid", await new Wallet(restarted, sender, dir).cancel("k"));
+    const [payments, id] = [[await tell(order)].flat(), order.attemptId(attempt)];
+    await ledger.waitSettled(id);
+    const expected = { sender: sender.publicKey, payload: order.payload };
+    for (const it of [...payments, await walletWith({ submit: never }).outcome(order, PATIENT)]) {
+      assert.equal(expect("paid", it).transaction.id, id);
+      const transaction = it.transaction.bytes;
+      const sale = await ledger.verifyPayment(it.proof, { ...expected, transaction });
+      assert.deepEqual(sale.position, it.position);
+    }
+    assert.deepEqual(await inLog(order.payload), [id]);
   });
 }
 
@@ -98,235 +92,243 @@ function expect(status, payment) {
   return payment;
 }
 
-describe("a payment is made at most once", { concurrency: 4 }, () => {
-  story("by many callers at once", async ({ payload, dir }) => {
-    const calls = Array.from({ length: 30 }, () =>
-      new Wallet(client, sender, dir).pay("k", payload),
-    );
-    const payments = await Promise.all(calls);
-    assert.equal(new Set(payments.map((it) => it.transaction.id)).size, 1);
-    return payments[0];
+/** A key that cannot be exported, and that signs asynchronously. */
+const pair = await crypto.subtle.generateKey("Ed25519", false, ["sign"]);
+const signRemotely = (message) => crypto.subtle.sign("Ed25519", pair.privateKey, message);
+const remoteKey = Buffer.from(await crypto.subtle.exportKey("raw", pair.publicKey)).toString("hex");
+
+describe("an order is paid once", { concurrency: 4 }, () => {
+  story("by copies, at once and later", async ({ bytes }) => {
+    const copy = () => new Wallet(new Client(committee), sender).pay(Order.decode(bytes));
+    return [...(await Promise.all(Array.from({ length: 8 }, copy))), await copy()];
   });
 
-  story("by processes that are killed when the answer comes", async ({ wallet, payload, dir }) => {
+  story("by processes that are killed when the answer comes", async (order) => {
     const script = `
-      import { Client, Committee, Sender, Wallet } from "@larkspur/sdk";
-      const [, text, dir, payload] = process.argv;
-      const client = new Client(Committee.parse(text));
+      import { Client, Committee, Order, Sender, Wallet } from "@larkspur/sdk";
+      const client = new Client(Committee.parse(process.argv[1]));
       const submit = client.submit.bind(client);
       client.submit = (it) => submit(it).then(() => process.kill(process.pid, "SIGKILL"));
-      const ledger = { waitFate: () => new Promise(() => {}) };
-      await new Wallet(client, new Sender(new Uint8Array(32).fill(7)), dir, { ledger }).pay("k", payload);`;
-    const flags = ["--input-type=module", "-e", script, network.committeeText, dir, payload];
+      await new Wallet(client, new Sender(new Uint8Array(32).fill(7))).pay(Order.decode(process.argv[2]));`;
+    const flags = ["--input-type=module", "-e", script, network.committeeText, order.toJSON()];
     const run = () =>
       once(spawn(process.execPath, flags, { cwd: import.meta.dirname, stdio: "inherit" }), "exit");
     assert.deepEqual(await Promise.all([run(), run()]), Array(2).fill([null, "SIGKILL"]));
-    const [open, ...others] = await wallet.unfinished();
-    assert.deepEqual([open.key, others], ["k", []]);
-    return expect("paid", await wallet.pay(open.key, open.payload));
+    return walletWith().pay(order);
   });
 
-  story("by a call that another overtakes", async ({ wallet, payload, dir }) => {
-    let first;
-    const submit = async (transaction) => {
-      const outcome = await client.submit(transaction);
-      first = await wallet.cancel("k");
-      return outcome;
-    };
-    const deaf = { ledger: { committees: ledger.committees, waitFate: silent } };
-    const slow = new Wallet(clientWith(submit), sender, dir, deaf);
-    const second = await slow.pay("k", payload, { timeoutMs: 120_000 });
-    assert.equal(JSON.stringify(second), JSON.stringify(first));
-    return first;
+  story(
+    "by a copy that comes after its attempt has expired",
+    async (order) => {
+      const paid = await walletWith().pay(order);
+      await ledger.waitFate(sender.sign(committee, "", { expiryMs: order.deadlineMs }));
+      return [paid, await walletWith().pay(order, PATIENT)];
+    },
+    { inMs: 10_000 },
+  );
+
+  story("by a standby that was asked before", async (order) => {
+    const standby = walletWith();
+    expect("unknown", await standby.outcome(order));
+    assert.deepEqual(await inLog(order.payload), []);
+    return [await walletWith().pay(order), await standby.pay(order)];
   });
 
-  story("with the payload that the call was given", async ({ wallet, faulty, payload }) => {
-    await assert.rejects(faulty(crash, 1).pay("k", payload), /crash/);
-    const reused = Buffer.from(payload);
-    const paying = wallet.pay("k", reused, { timeoutMs: 120_000 });
-    reused.fill("x");
-    return expect("paid", await paying);
-  });
+  story(
+    "by late callers, who ask about dead attempts only once",
+    async (order) => {
+      let asked = 0;
+      const counting = walletWith({ fate: (...call) => (asked++, ledger.fate(...call)) });
+      const payments = await Promise.all(
+        [counting, walletWith()].map((it) => it.pay(order, PATIENT)),
+      );
+      const [before, again] = [asked, await counting.pay(order)];
+      assert.ok(before >= 3 && asked === before);
+      return [...payments, again];
+    },
+    { inMs: -500_000, attempt: 3 },
+  );
 
-  story("and kept again after its proof is damaged", async ({ wallet, payload, dir }) => {
-    const damaged = Buffer.from((await wallet.pay("k", payload)).proof);
-    damaged[100] ^= 1;
-    fs.writeFileSync(join(dir, "6b.0.proof"), damaged);
-    assert.equal((await wallet.unfinished()).length, 1);
-    return expect("paid", await wallet.pay("k", payload));
-  });
+  story(
+    "if its tries are raised after it has lapsed",
+    async (order) => {
+      const [wallet, once] = [walletWith(), new Order({ ...order, tries: 1 })];
+      expect("lapsed", await wallet.pay(once, PATIENT));
+      expect("lapsed", await walletWith({ submit: never }).outcome(once, PATIENT));
+      assert.deepEqual(await inLog(order.payload), []);
+      return wallet.pay(order);
+    },
+    { inMs: -1_000, attempt: 1 },
+  );
 
-  story("after a crash before it was sent", async ({ wallet, faulty, payload }) => {
-    await assert.rejects(faulty(crash).pay("k", payload), /crash/);
-    return expect("paid", await wallet.pay("k", payload));
-  });
-
-  story("after it has expired unsent", async ({ wallet, faulty, payload }) => {
-    let first;
-    await assert.rejects(faulty((it) => ((first = it), crash()), 1).pay("k", payload), /crash/);
-    assert.equal((await ledger.waitFate(first)).status, "dead");
-    return expect("paid", (await Promise.all([1, 2, 3].map(() => wallet.pay("k", payload))))[0]);
-  });
-
-  story("if members call it expired, and it settles", async ({ faulty, payload }) => {
-    const payment = await faulty(async (it) => (await client.submit(it), refused("expired"))).pay(
-      "k",
-      payload,
-    );
+  story("if members call it expired, and it settles", async (order) => {
+    const submit = async (it) => (await client.submit(it), refused("expired"));
+    const payment = await walletWith({ submit, force: silent }).pay(order, PATIENT);
     assert.equal(Buffer.from(payment.proof).toString("latin1", 0, 4), "LKSP");
     return payment;
   });
 
   story(
     "if members call it expired, and it is forced later",
-    async ({ wallet, faulty, payload }) => {
-      let kept;
-      const keeps = async (it) => ((kept = it), refused("expired"));
-      expect("unknown", await faulty(keeps).pay("k", payload, { timeoutMs: 2_500 }));
-      expect("unknown", await wallet.cancel("k", { timeoutMs: 500 }));
-      await ledger.force(kept);
-      return expect("paid", await wallet.cancel("k"));
+    async (order) => {
+      const wallet = walletWith({ submit: async () => refused("expired") });
+      expect("unknown", await wallet.pay(order, { timeoutMs: 2_500 }));
+      return walletWith({ submit: never }).force(order, PATIENT);
     },
-    needsStandIn,
+    { ...needsStandIn, stepMs: 1_000 },
   );
 
-  story("after a refusal of what a member sends on", async ({ wallet, faulty, payload }) => {
-    const submit = async (it) => (void client.submit(it), refused("token_expired"));
-    assert.equal(
-      expect("unknown", await faulty(submit).pay("k", payload)).refusal.code,
-      "token_expired",
+  story("after a refusal of what a member sends on", async (order) => {
+    const submit = async (it) => (await client.submit(it), refused("token_expired"));
+    const { refusal } = expect("unknown", await walletWith({ submit, fate: silent }).pay(order));
+    assert.equal(refusal.code, "token_expired");
+    await ledger.waitSettled(order.attemptId(0));
+    return Promise.all(
+      ["fate", "lookup"].map((gone) => walletWith({ [gone]: silent }).outcome(order)),
     );
-    return expect("paid", await wallet.cancel("k"));
   });
-
-  story("or never, if it is refused and cancelled", async ({ wallet, faulty, payload }) => {
-    expect("unknown", await faulty(async () => refused("token_expired"), 1_000).pay("k", payload));
-    expect("cancelled", await wallet.cancel("k"));
-    return expect("cancelled", await wallet.pay("k", payload));
-  });
-
-  story("if it races its cancellation", async ({ wallet, payload }) => {
-    const [paid, cancelled] = await Promise.all([wallet.pay("k", payload), wallet.cancel("k")]);
-    return expect(cancelled.status, paid);
-  });
-
-  story(
-    "if it is forced while members are silent",
-    async ({ faulty, payload }) => {
-      let forcing;
-      const wallet = faulty((...call) => ((forcing = wallet.force("k", payload)), silent(...call)));
-      const paid = await wallet.pay("k", payload);
-      assert.equal(paid.transaction.id, (await forcing).transaction.id);
-      return paid;
-    },
-    needsStandIn,
-  );
 
   story(
     "if members are silent until it would expire",
-    async ({ faulty, payload }) => {
-      return expect("paid", await faulty(silent, 8_000).pay("k", payload, { timeoutMs: 120_000 }));
+    (order) => walletWith({ submit: frozen }).pay(order, PATIENT),
+    { ...needsStandIn, inMs: 8_000 },
+  );
+
+  story(
+    "if it is ledger-only, and its first attempt has expired",
+    (order) => walletWith({ submit: never }).pay(order, PATIENT),
+    { ...needsStandIn, inMs: -1_000, ledgerOnly: true, attempt: 1 },
+  );
+
+  story(
+    "if the ledger first says inbox_full",
+    (order) => {
+      const refusals = ["inbox_full", "inbox_full"];
+      const force = async (...call) => {
+        if (refusals.length > 0) throw new Refusal(refusals.pop(), "The round has no room.");
+        return ledger.force(...call);
+      };
+      return walletWith({ force }).force(order, PATIENT);
     },
     needsStandIn,
   );
 
-  story("if the ledger's address refuses for good", async ({ payload, dir }) => {
-    const asked = signal();
-    const waitFate = async () => {
+  story("if the ledger's address refuses for good", (order) => {
+    const [asked, answers] = [signal(), [refused("overloaded")]];
+    const fate = async () => {
       asked.resolve();
       throw new Refusal("unknown_path", "No such route.");
     };
-    const submit = (...call) => asked.promise.then(() => client.submit(...call));
-    const options = { ledger: { committees: ledger.committees, waitFate } };
-    return new Wallet(clientWith(submit), sender, dir, options).pay("k", payload);
+    const submit = async (...call) =>
+      answers.pop() ?? asked.promise.then(() => client.submit(...call));
+    return walletWith({ submit, fate }).pay(order);
   });
 
-  story("if one member falsely says that it has a position", async ({ faulty, payload }) => {
+  story("if one member falsely says that it has a position", (order) => {
     const lies = [{ ...refused("already_sequenced"), status: "unknown" }];
-    return expect(
-      "paid",
-      await faulty(async (it) => lies.pop() ?? client.submit(it)).pay("k", payload),
+    return walletWith({ submit: async (it) => lies.pop() ?? client.submit(it) }).pay(order);
+  });
+});
+
+for (const errorMs of [8 * 3_600_000, -600_000]) {
+  test(`a clock that is ${errorMs} ms off changes no attempt`, async (t) => {
+    const [order, { now }] = [orderFor(randomUUID(), -1_000, { tries: 24, stepMs: 200_000 }), Date];
+    t.mock.method(Date, "now", () => now() + errorMs);
+    const { transaction } = expect("paid", await walletWith().pay(order, PATIENT));
+    t.mock.restoreAll();
+    assert.equal((await walletWith().pay(order, PATIENT)).transaction.id, transaction.id);
+    assert.deepEqual(await inLog(order.payload), [order.attemptId(1)]);
+  });
+}
+
+test("an early call says when to call again", async () => {
+  const { maxLifetimeMs } = (await client.refreshCommittees()).newest.parameters;
+  const order = orderFor(randomUUID(), 3_600_000);
+  const early = expect("unknown", await walletWith().pay(order, { timeoutMs: 1_000_000 }));
+  assert.equal(early.refusal.code, "lifetime_too_long");
+  assert.equal(early.retryAtMs, Number(order.deadlineMs) - maxLifetimeMs);
+  expect("paid", await walletWith().pay(orderFor("soon", maxLifetimeMs + 3_000), PATIENT));
+});
+
+test("a wallet takes only its own orders, and two names are two payments", async () => {
+  const [wallet, order] = [walletWith(), orderFor(randomUUID())];
+  for (const call of ["pay", "force", "outcome"]) {
+    await assert.rejects(
+      wallet[call](new Order({ ...order, sender: remoteKey })),
+      /another sender/,
     );
-  });
-
-  story(
-    "if it is forced from the start, beside one that is stuck",
-    async ({ faulty, payload }) => {
-      const [wallet, controller] = [faulty(silent), new AbortController()];
-      const stuck = wallet.pay("stuck", "another", { signal: controller.signal });
-      const paid = await wallet.force("k", payload);
-      assert.equal(paid.transaction.ledgerOnly, true);
-      controller.abort();
-      await assert.rejects(stuck, { name: "AbortError" });
-      await ledger.waitSettled((await wallet.force("stuck", "another")).transaction.id);
-      return paid;
-    },
-    needsStandIn,
-  );
-
-  story("if its key is used for something else", async ({ wallet, payload, dir }) => {
-    const paid = await wallet.pay("k", payload);
-    await assert.rejects(wallet.pay("k", `${payload}0`), { code: "key_reused" });
-    await assert.rejects(new Wallet(client, new Sender(), dir).pay("k", payload), {
-      code: "key_reused",
+    await assert.rejects(wallet[call](new Order({ ...order, network: "00".repeat(8) })), {
+      code: "wrong_network",
     });
-    assert.deepEqual(await inLog(`${payload}0`), []);
-    return paid;
-  });
-
-  story("if its files are damaged", async ({ wallet, payload, dir }) => {
-    const paid = await wallet.pay("k", payload);
-    const [saved, proof, { bytes }] = [
-      join(dir, "6b.0.lktx"),
-      join(dir, "6b.0.proof"),
-      paid.transaction,
-    ];
-    for (const damaged of ["", bytes.subarray(0, -1), bytes.with(50, bytes[50] ^ 1)]) {
-      fs.writeFileSync(saved, damaged);
-      await assert.rejects(wallet.pay("k", payload), { code: "damaged" });
-      await assert.rejects(wallet.cancel("k"), { code: "damaged" });
-    }
-    fs.writeFileSync(saved, bytes);
-    fs.writeFileSync(join(dir, "torn.tmp"), bytes.subarray(0, 9));
-    fs.truncateSync(proof, 9);
-    assert.deepEqual((await wallet.pay("k", payload)).position, paid.position);
-    fs.writeFileSync(proof, paid.proof);
-    return paid;
-  });
-});
-
-test("a key is only text, and two keys are two payments", async () => {
-  const wallet = new Wallet(client, sender, await newDirectory());
-  for (const key of [undefined, 17, "", "é".repeat(51), "\ud800"]) {
-    await assert.rejects(wallet.pay(key, "x"), RangeError);
   }
-  const keys = ["a", "A", "\ufeffa", "../a", "a\0", "é".repeat(50)];
-  const payments = await Promise.all(keys.map((key) => wallet.pay(key, "x")));
-  assert.equal(new Set(payments.map((it) => it.transaction.id)).size, keys.length);
+  const names = ["a", "A", "\ufeffa", "a\0", "é".repeat(50)];
+  await Promise.all(names.map((name) => wallet.pay(new Order({ ...order, name }))));
+  assert.equal((await inLog(order.payload)).length, names.length);
 });
 
-test("a proof is kept although a later one contradicts it", async () => {
-  const dir = await newDirectory();
-  const ledger = { committees: client.committees, waitFate: silent };
-  const pay = (submit) => new Wallet(clientWith(submit), sender, dir, { ledger }).pay("k", "x");
-  const confirmed = (text) => ({
-    status: "confirmed",
-    preconfirmation: { bytes: Buffer.from(text) },
-  });
-  const later = await pay(
-    async () => (await pay(async () => confirmed("first")), confirmed("second")),
-  );
+test("a call ends when its signal aborts", async () => {
+  const controller = new AbortController();
+  const fate = () => (controller.abort(), silent());
+  const wallet = walletWith({ submit: async () => refused("overloaded"), fate });
+  await assert.rejects(wallet.pay(orderFor("x"), controller), { name: "AbortError" });
+});
+
+test("open orders take turns at the ledger", async () => {
+  let [asking, most] = [0, 0];
+  const fate = async () => {
+    most = Math.max(most, ++asking);
+    await sleep(10);
+    return (asking--, { status: "unknown" });
+  };
+  const wallet = walletWith({ fate, lookup: async () => undefined });
+  await Promise.all(Array.from({ length: 200 }, (_, it) => wallet.outcome(orderFor(`${it}`))));
+  assert.equal(most, 32);
+});
+
+test("a remote sender pays, and keeps a stream's order", async () => {
+  const late = (message) => sleep(message[46] / 25).then(() => signRemotely(message));
+  const [key, payload] = [new RemoteSender(remoteKey, late), randomUUID()];
+  const paid = await walletWith({ key }).pay(orderFor(payload, 200_000, { sender: remoteKey }));
+  const stream = client.stream(key);
+  const signed = await Promise.all(Array.from({ length: 50 }, () => stream.signAsync(payload)));
+  assert.ok(signed.slice(1).every(({ after }, before) => after === signed[before].id));
+  for (const it of await Promise.all(signed.map((it) => stream.submit(it))))
+    expect("confirmed", it);
   assert.deepEqual(
-    [fs.readFileSync(join(dir, "6b.0.proof"), "utf8"), `${later.proof}`],
-    ["first", "second"],
+    await inLog(payload),
+    [paid.transaction, ...signed].map(({ id }) => id),
   );
+  expect("confirmed", await client.submit(await key.sign(committee, "")));
+  assert.throws(() => stream.sign(""), /signAsync/);
+});
+
+test("a remote sender that fails, or has another key, sends nothing", async () => {
+  for (const [sign, error] of [
+    [() => Promise.reject(new Error("no access")), /no access/],
+    [silent, /in time/],
+    [async () => new Uint8Array(1), { code: "bad_signature" }],
+    [signRemotely, { code: "bad_signature" }],
+  ]) {
+    const wallet = walletWith({ key: new RemoteSender(sender.publicKey, sign), submit: never });
+    await assert.rejects(
+      wallet.pay(orderFor("x"), sign === silent ? { timeoutMs: 100 } : {}),
+      error,
+    );
+  }
+});
+
+test("an older program is told how to upgrade", async () => {
+  assert.throws(() => Wallet.create("wallet"), /larkspur wallet export/);
+  for (const store of ["wallet", { create: never, read: never, names: never }]) {
+    assert.throws(() => new Wallet(client, sender, store), /larkspur wallet export/);
+  }
+  await assert.rejects(walletWith().pay("order 17", "pay 5"), /larkspur wallet export/);
 });
 
 test("a till takes only the payment that it expects", needsStandIn, async () => {
   // The ledger's proof must not come first, as only a pre-confirmation shows its transaction.
-  const options = { ledger: { committees: client.committees, waitFate: silent } };
-  const wallet = new Wallet(client, sender, await newDirectory(), options);
-  const [paid, other] = await Promise.all([wallet.pay("a", "pay 5"), wallet.pay("b", "pay 5")]);
+  const pay = (name) => walletWith({ fate: silent }).pay(orderFor("pay 5", 200_000, { name }));
+  const [paid, other] = await Promise.all([pay("a"), pay("b")]);
   const expected = { sender: sender.publicKey, payload: "pay 5" };
   const check = (proof, change) =>
     verifyPayment(client.committees, proof, { ...expected, ...change });
@@ -343,33 +345,6 @@ test("a till takes only the payment that it expects", needsStandIn, async () => 
   const forced = sender.sign(committee, "pay 5");
   const receipt = await ledger.force(forced);
   assert.throws(() => check(receipt.bytes, { transaction: forced.bytes }), { code: "malformed" });
-});
-
-test("a transaction and its names are synced before it is sent, whoever saved it", async (t) => {
-  const root = fs.realpathSync(fs.mkdtempSync(join(network.scratch, "wallet-")));
-  const [outer, own] = [join(root, "wallets"), join(root, "wallets", "ann")];
-  await Wallet.create(own);
-  const synced = new Set();
-  const handle = await fs.promises.open(root);
-  await handle.close();
-  t.mock.method(fs, "fsyncSync", (file) => synced.add(fs.fstatSync(file).ino));
-  t.mock.method(Object.getPrototypeOf(handle), "sync", async function () {
-    fs.fsyncSync(this.fd);
-  });
-  t.mock.method(fs, "accessSync", (path) => assert.ok(path.startsWith(root), "not writable"));
-  // The second start cannot know whether the first got as far as syncing the names.
-  for (const written of [[join(own, "6b.0.lktx")], []]) {
-    synced.clear();
-    const submit = () => {
-      const expected = [...written, own, outer, root].map((it) => fs.statSync(it).ino);
-      assert.deepEqual(synced, new Set(expected));
-      return crash();
-    };
-    await assert.rejects(
-      new Wallet(clientWith(submit), sender, own, { ledger }).pay("k", "x"),
-      /crash/,
-    );
-  }
 });
 
 test("outcomes, payments and a feed's events can be written as JSON", async () => {
@@ -394,7 +369,7 @@ test("outcomes, payments and a feed's events can be written as JSON", async () =
     [refusal.code, refusal.retry, refusal.message.length > 0],
     ["expired", "check_fate", true],
   );
-  const paid = await new Wallet(client, sender, await newDirectory()).pay("k", "x");
+  const paid = await walletWith().pay(orderFor("x"));
   assert.equal(viaJson(paid).proof, Buffer.from(paid.proof).toString("base64"));
   assert.equal(viaJson(paid).transaction.expiryMs, `${paid.transaction.expiryMs}`);
   const reader = new Client(committee, { ethereumUrl: network.ethereumUrl });
@@ -412,285 +387,4 @@ test("a forced proof gives only a bound on a payment that members may sequence",
   const sale = verifyPayment(committees.of_4, vector("forced_proofs", "the first slot"), expected);
   assert.equal(`${sale.position}`, `${slot} or earlier`);
   assert.equal(JSON.parse(JSON.stringify(sale)).position, `${slot} or earlier`);
-});
-
-test("a wallet forces again after inbox_full", needsStandIn, async () => {
-  const [crowded, refusals] = [new Ledger(committee), ["inbox_full", "inbox_full"]];
-  crowded.force = async (...call) => {
-    if (refusals.length > 0) throw new Refusal(refusals.pop(), "The round has no room.");
-    return ledger.force(...call);
-  };
-  const wallet = new Wallet(client, sender, await newDirectory(), { ledger: crowded });
-  assert.equal((await wallet.force("k", "exit", { timeoutMs: 50_000 })).status, "paid");
-});
-
-test("a wallet is made only when asked for, and only once", async () => {
-  const dir = await newDirectory();
-  await assert.rejects(Wallet.create(dir), { code: "exists" });
-  const wallet = new Wallet(client, sender, dir);
-  fs.renameSync(dir, `${dir}-unmounted`);
-  assert.throws(() => new Wallet(client, sender, dir), { code: "missing" });
-  fs.mkdirSync(dir);
-  await assert.rejects(wallet.pay("k", "x"), { code: "missing" });
-});
-
-async function paidId(call) {
-  for (;;) {
-    const payment = await call();
-    if (payment.status !== "unknown") return expect("paid", payment).transaction.id;
-  }
-}
-
-/**
- * Has a copy choose the time to search, which must outlast any lost attempt. Returns the file that
- * says so, and where that time starts.
- */
-async function beginSearch(sender, dir) {
-  const beganMs = Date.now();
-  const [gap, fromMs, untilMs] = await gapOf(
-    new Wallet(client, sender, dir, { ledger, lifetimeMs: 1_000 }),
-    dir,
-  );
-  assert.ok(untilMs >= beganMs + committee.parameters.maxLifetimeMs);
-  return [gap, fromMs];
-}
-
-async function gapOf(copy, dir) {
-  for (;;) {
-    expect("unknown", await copy.cancel("unused", { timeoutMs: 500 }));
-    const name = fs.readdirSync(dir).find((it) => it.startsWith("copy."));
-    if (name)
-      return [
-        join(dir, name),
-        ...fs.readFileSync(join(dir, name), "utf8").split(/\s/, 2).map(Number),
-      ];
-  }
-}
-
-const hashOf = (text) => createHash("sha256").update(text).digest();
-const writeLine = (file, line) => fs.writeFileSync(file, line + hashOf(line).toString("hex"));
-
-function copyOf(dir) {
-  fs.cpSync(dir, `${dir}-copy`, { recursive: true });
-  return `${dir}-copy`;
-}
-
-async function certifiedHeight(url, signal) {
-  const { certified } = await (await fetch(`${url}/v1/status`, { signal })).json();
-  return BigInt(certified?.height ?? 0);
-}
-
-test("a copy takes the time and the greatest lifetime from the network", async (t) => {
-  // On a changed network, that is more than the first committee file allows.
-  const { members, parameters } = (await client.refreshCommittees()).newest;
-  const { maxLifetimeMs } = parameters;
-  const { preconfirmation } = await client.submit(sender.sign(committee, ""));
-  // The copy goes by statuses, which show a batch only some time after it is confirmed.
-  for (const { url } of members)
-    while ((await certifiedHeight(url, t.signal)) < preconfirmation.certified.header.height)
-      await sleep(20);
-  const [dir, { now }, fresh] = [copyOf(await newDirectory()), Date, new Client(committee)];
-  t.mock.method(Date, "now", () => now() - 600_000);
-  const copy = new Wallet(fresh, sender, dir, { ledger: new Ledger(committee) });
-  const [, , untilMs] = await gapOf(copy, dir).finally(() => fresh.close());
-  assert.ok(untilMs >= Number(preconfirmation.certified.header.logTimeMs) + maxLifetimeMs);
-});
-
-test("a payment before the tally is removed does not shorten the search", async () => {
-  const [dir, madeMs] = [await newDirectory(), Date.now()];
-  await paidId(() => new Wallet(client, sender, dir, { ledger }).pay("k", "1"));
-  fs.rmSync(join(dir, "tally"));
-  const [, fromMs] = await beginSearch(sender, dir);
-  assert.ok(fromMs <= madeMs - client.committee.parameters.maxLifetimeMs);
-});
-
-test("a payment by the last release does not shorten the search", async () => {
-  const [dir, madeMs] = [copyOf(await newDirectory()), Date.now()];
-  // 0.2.0 writes an attempt with a random salt, and does not search first.
-  fs.writeFileSync(join(dir, "6b.0.lktx"), sender.sign(committee, "1").bytes);
-  await paidId(() => new Wallet(client, sender, dir, { ledger }).pay("k", "1"));
-  const [, fromMs] = await beginSearch(sender, dir);
-  assert.ok(fromMs <= madeMs - client.committee.parameters.maxLifetimeMs);
-});
-
-test("a wallet that was made by a fast clock searches from its last payment", async () => {
-  const dir = await newDirectory();
-  const [id, , origin] = fs.readFileSync(join(dir, "identity"), "utf8").split(/\s/);
-  writeLine(join(dir, "identity"), `${id} ${10 ** 14} ${origin}\n`);
-  fs.cpSync(dir, `${dir}-unused`, { recursive: true });
-  assert.equal((await beginSearch(sender, `${dir}-unused`))[1], 0);
-  await paidId(() => new Wallet(client, sender, dir, { ledger }).pay("k", "1"));
-  // As if it had been paid long ago. The salt is that of rule 8.
-  const expiryMs = 10n ** 9n;
-  const mask = hashOf(`${sender.publicKey} ${expiryMs} ${id}`).readBigUInt64BE();
-  const salt = (hashOf(`${id}k`).readBigUInt64BE() & ~0xfffn) ^ mask;
-  fs.writeFileSync(join(dir, "6b.0.lktx"), sender.sign(committee, "1", { expiryMs, salt }).bytes);
-  const [, fromMs] = await beginSearch(sender, copyOf(dir));
-  assert.equal(fromMs, Number(expiryMs) - client.committee.parameters.maxLifetimeMs);
-});
-
-test("an attempt that a copy has finished does not shorten its search", async () => {
-  const [original, madeMs] = [await newDirectory(), Date.now()];
-  const crashing = new Wallet(clientWith(crash), sender, original, { ledger });
-  await assert.rejects(crashing.pay("k", "1"), /crash/);
-  const dir = copyOf(original);
-  await paidId(() => new Wallet(client, sender, dir, { ledger }).pay("k", "1"));
-  const [, fromMs] = await beginSearch(sender, dir);
-  assert.ok(fromMs <= madeMs - client.committee.parameters.maxLifetimeMs);
-});
-
-test("damage to the time of a search is an error", async () => {
-  const dir = copyOf(await newDirectory());
-  const [gap] = await beginSearch(sender, dir);
-  const whole = fs.readFileSync(gap, "utf8");
-  for (const damage of [whole.slice(0, 20), whole.replace(" 1", " 0")]) {
-    fs.writeFileSync(gap, damage);
-    await assert.rejects(new Wallet(client, sender, dir, { ledger }).cancel("k"), {
-      code: "damaged",
-    });
-  }
-});
-
-test("a fast clock lengthens a search by a lifetime at most", async (t) => {
-  const [dir, { now }] = [copyOf(await newDirectory()), Date];
-  t.mock.method(Date, "now", () => now() + 8 * 3_600_000);
-  const copy = new Wallet(client, sender, dir, { ledger: new Ledger(committee) });
-  const [, , untilMs] = await gapOf(copy, dir);
-  const { maxLifetimeMs } = (await client.refreshCommittees()).newest.parameters;
-  assert.ok(untilMs < now() + 3 * maxLifetimeMs);
-});
-
-test("callers that all miss the tally agree on one origin", async () => {
-  const dir = await newDirectory();
-  fs.rmSync(join(dir, "tally"));
-  const wallet = new Wallet(client, sender, dir, { ledger });
-  await Promise.all([..."abcdefgh"].map((key) => wallet.cancel(key, { timeoutMs: 1 })));
-  assert.equal(fs.readdirSync(dir).filter((it) => it.startsWith("removed.")).length, 1);
-});
-
-test("a damaged or missing identity is an error", async () => {
-  for (const damage of ["sed -i '1s/^./00/'", "sed -i '1s/ / 9/'", "rm"]) {
-    const dir = await newDirectory();
-    execSync(`${damage} identity`, { cwd: dir });
-    await assert.rejects(new Wallet(client, sender, dir).cancel("k"), { code: "damaged" });
-  }
-});
-
-test("a large copy stops reading its attempts at the deadline", async (t) => {
-  const [dir, slow] = [copyOf(await newDirectory()), new Ledger(committee)];
-  for (let number = 0; number < 500; number++) {
-    const stem = Buffer.from(`${number}`).toString("hex");
-    for (const suffix of ["lktx", "proof"]) fs.writeFileSync(join(dir, `${stem}.0.${suffix}`), "");
-  }
-  slow.presentMs = async (_, signal) => (signal.aborted || (await once(signal, "abort")), 0);
-  const { mock } = t.mock.method(fs.promises, "readFile");
-  expect(
-    "unknown",
-    await new Wallet(client, sender, dir, { ledger: slow }).cancel("k", { timeoutMs: 1 }),
-  );
-  assert.ok(mock.callCount() < 200);
-});
-
-test("damage to what a search has found is an error", async () => {
-  const original = await newDirectory();
-  const dir = copyOf(original);
-  await paidId(() => new Wallet(client, sender, original, { ledger }).pay("k", "1"));
-  const [gap, fromMs] = await beginSearch(sender, dir);
-  writeLine(gap, `${fromMs} ${Date.now() + 1_000}\n`);
-  const copy = new Wallet(client, sender, dir, { ledger });
-  await paidId(() => copy.pay("other", "1"));
-  const files = fs.readdirSync(dir).filter((it) => it.startsWith("found."));
-  const found = files.map((it) => [join(dir, it), fs.readFileSync(join(dir, it), "utf8")]);
-  for (const damage of [
-    () => "",
-    (it) => "\0".repeat(it.length),
-    (it) => it.replaceAll(" ", "!"),
-  ]) {
-    for (const [file, whole] of found) fs.writeFileSync(file, damage(whole));
-    await assert.rejects(copy.cancel("k"), { code: "damaged" });
-  }
-});
-
-for (const isSnapshot of [false, true]) {
-  const kind = isSnapshot ? "snapshot" : "backup";
-  test(`one sender's payments hide nothing from another, in a ${kind}`, async () => {
-    const [original, other, paid] = [await newDirectory(), new Sender(), {}];
-    await paidId(() => new Wallet(client, other, original, { ledger }).pay("1", "1"));
-    const [old, wallet] = [copyOf(original), new Wallet(client, sender, original, { ledger })];
-    for (const key of "kcd") paid[key] = await paidId(() => wallet.pay(key, "1"));
-    if (isSnapshot) execSync(`cat ${old}/tally > tally && rm 6?.*`, { cwd: original });
-    const dir = isSnapshot ? original : old;
-    const [gap, fromMs] = await beginSearch(other, dir);
-    writeLine(gap, `${fromMs} ${Date.now() + 1_000}\n`);
-    const [others, own] = [other, sender].map((it) => new Wallet(client, it, dir, { ledger }));
-    assert.equal(await paidId(() => others.cancel("c")), paid.c);
-    await assert.rejects(others.pay("k", "1"), { code: "key_reused" });
-    for (const key of ["new 1", "new 2", "new 3"]) await paidId(() => others.pay(key, "1"));
-    for (const key of "kd") assert.equal(await paidId(() => own.pay(key, "1")), paid[key]);
-  });
-}
-
-test("tills from one image keep their own payments", async () => {
-  const [original, other, paid] = [await newDirectory(), new Sender(), {}];
-  const [dir, first] = [copyOf(original), new Wallet(client, sender, original, { ledger })];
-  for (const key of "kcd") paid[key] = await paidId(() => first.pay(key, "1"));
-  const [gap, fromMs] = await beginSearch(other, dir);
-  writeLine(gap, `${fromMs} ${Date.now() + 1_000}\n`);
-  const [second, own] = [other, sender].map((it) => new Wallet(client, it, dir, { ledger }));
-  assert.notEqual(await paidId(() => second.pay("k", "1")), paid.k);
-  assert.equal((await second.cancel("c")).status, "cancelled");
-  assert.equal(await paidId(() => own.pay("d", "1")), paid.d);
-});
-
-describe("an old copy finds in the log what it lacks", { concurrency: 3 }, () => {
-  const backup = "rm -r w && cp -a old w";
-  for (const [name, wasUsed, restore] of [
-    ["a backup", true, backup],
-    ["a backup from before the first payment", false, backup],
-    ["the same without its times", false, "touch -d 2020-01-01 old/* && rm -r w && mv old w"],
-    ["a snapshot, with the very same files", true, "cat old/tally > w/tally; rm w/6b.* w/63.*"],
-    ["a backup of hard links", true, "ln -f w/tally old/tally && rm -r w && mv old w"],
-  ]) {
-    test(name, async () => {
-      const cwd = fs.mkdtempSync(join(network.scratch, "copies-"));
-      execSync("mkdir w && touch w/larkspur-wallet", { cwd });
-      const wallet = new Wallet(client, sender, join(cwd, "w"), { ledger });
-      if (wasUsed) await paidId(() => wallet.pay("first", "1"));
-      execSync("cp -a w old", { cwd });
-      const paid = await paidId(() => wallet.pay("k", "2"));
-      const other = await paidId(() => wallet.pay("c", "2"));
-      await Promise.all(
-        Array.from({ length: 20 }, () => client.submit(sender.sign(committee, ""))),
-      );
-      execSync(restore, { cwd });
-      const [gap, fromMs] = await beginSearch(sender, join(cwd, "w"));
-      // Nothing is in flight here, so the test need not wait for five minutes.
-      writeLine(gap, `${fromMs} ${Date.now() + 1_000}\n`);
-      const copy = new Wallet(client, sender, join(cwd, "w"), { ledger, lifetimeMs: 1_000 });
-      assert.equal(await paidId(() => copy.pay("k", "2")), paid);
-      assert.equal(await paidId(() => copy.cancel("c")), other);
-      assert.notEqual(await paidId(() => wallet.pay("new", "2")), paid);
-      const finds = fs.readdirSync(join(cwd, "w")).filter((it) => it.startsWith("found."));
-      assert.ok(finds.length <= 16, "each find costs two syncs");
-    });
-  }
-});
-
-test("a copy elsewhere signs nothing until it has searched, or is vouched for", async () => {
-  const dir = await newDirectory();
-  fs.cpSync(dir, `${dir}-copy`, { recursive: true });
-  const copy = new Wallet(clientWith(crash), sender, `${dir}-copy`, { ledger });
-  expect("unknown", await copy.pay("k", "x", { timeoutMs: 100 }));
-  const { refusal } = expect("unknown", await copy.cancel("k", { timeoutMs: 100 }));
-  fs.writeFileSync(join(`${dir}-copy`, refusal.message.split("`").at(-2)), "");
-  expect("cancelled", await copy.cancel("k"));
-});
-
-test("a new process signs with any lifetime that the network allows, and no other", async () => {
-  // On a changed network, that is more than the first committee file allows.
-  const { maxLifetimeMs } = (await client.refreshCommittees()).newest.parameters;
-  const dir = await newDirectory();
-  const open = (lifetimeMs) => new Wallet(new Client(committee), sender, dir, { lifetimeMs });
-  await assert.rejects(open(maxLifetimeMs + 1).pay("k", "x"), RangeError);
-  await paidId(() => open(maxLifetimeMs * 0.75).pay("k", "x"));
 });

@@ -8,7 +8,7 @@ use super::{
     submission::{Route, Submission},
     submitter::{Answers, Submitter},
 };
-use crate::Client;
+use crate::{Client, SenderKey, SignError, sender_key::unsigned};
 
 /// A stream that signs more often than this cannot wait for each confirmation in turn.
 const BUSY_MS: u64 = 100;
@@ -45,9 +45,28 @@ impl Stream {
     /// With a lifetime under 2 s, a busy stream's transactions may expire up to a second later, so
     /// that the next can name them.
     pub fn sign(&mut self, payload: &[u8], key: &SecretKey) -> Transaction {
+        self.next(payload, |draft| draft.sign(key))
+    }
+
+    /// [`Self::sign`], with a key that may be remote. The transaction takes its place in the stream at
+    /// once, so many can be signed together. If one fails, send none of the later ones.
+    pub fn sign_async(
+        &mut self,
+        payload: &[u8],
+        key: &SenderKey,
+    ) -> impl Future<Output = Result<Transaction, SignError>> + Send + use<> {
+        let (next, key) = (self.next(payload, |draft| unsigned(draft, key.public())), key.clone());
+        async move { key.complete(next).await }
+    }
+
+    fn next(
+        &mut self,
+        payload: &[u8],
+        sign: impl FnOnce(TransactionDraft) -> Transaction,
+    ) -> Transaction {
         let draft = self.client.draft(payload, self.lifetime);
         let newest = self.client.network.certificates.newest();
-        sign_next(&newest, &mut self.signed, draft, self.lifetime, key)
+        sign_next(&newest, &mut self.signed, draft, self.lifetime, sign)
     }
 
     /// How [`Self::sign`] signs a draft that expires after `lifetime`, for a caller that signs
@@ -87,7 +106,7 @@ fn sign_next(
     signed: &mut Option<(TxId, u64)>,
     mut draft: TransactionDraft,
     lifetime: Duration,
-    key: &SecretKey,
+    sign: impl FnOnce(TransactionDraft) -> Transaction,
 ) -> Transaction {
     draft.via = Stream::via(committee, signed.map(|(id, _)| id), &draft, lifetime);
     let lifetime_ms = lifetime.as_millis().try_into().unwrap_or(u64::MAX);
@@ -98,7 +117,7 @@ fn sign_next(
         let latest_ms = now_ms + u64::from(committee.parameters().max_lifetime_ms) / 2;
         draft.expiry_ms = draft.expiry_ms.max(needed_ms.min(latest_ms));
     }
-    let transaction = draft.sign(key);
+    let transaction = sign(draft);
     *signed = Some((*transaction.id(), now_ms));
     transaction
 }
@@ -116,7 +135,8 @@ mod tests {
         let is_held_back = |&expiry_ms: &u64| {
             let (network, via) = (fixture.committee.network(), Via::Committee);
             let draft = TransactionDraft { network, via, expiry_ms, salt: 0, payload: b"" };
-            let next = sign_next(&fixture.committee, &mut signed, draft, lifetime, &fixture.sender);
+            let sign = |draft: TransactionDraft| draft.sign(&fixture.sender);
+            let next = sign_next(&fixture.committee, &mut signed, draft, lifetime, sign);
             let extension_ms = next.id().expiry_ms() - expiry_ms;
             assert!(extension_ms < if lifetime_ms < 2_000 { 1_000 } else { 1 });
             next.after().is_none()

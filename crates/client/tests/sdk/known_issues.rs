@@ -1,4 +1,4 @@
-//! Wrong answers of the SDK and its wallet. `docs/known-issues.md` describes each.
+//! Wrong answers of the SDK. `docs/known-issues.md` describes each.
 
 use std::{future::pending, sync::Arc};
 
@@ -12,7 +12,7 @@ use larkspur_api::v1::{
     follower_server::{Follower, FollowerServer},
     member_server::MemberServer,
 };
-use larkspur_client::{Client, Excerpt, Outcome, Payment, Senders, Start, Update};
+use larkspur_client::{Client, Excerpt, Outcome, Senders, Start, Update};
 use larkspur_proof::{ClosingProof, Committees, Height, codec::Codec};
 use tokio::net::TcpListener;
 use tonic::{Request, Response, Status, service::Routes};
@@ -20,35 +20,7 @@ use tonic::{Request, Response, Status, service::Routes};
 use crate::{
     member::Behaviour,
     stage::{Chain, Stage, eventually, serve},
-    wallet::{new_directory, payments, stage, wallet},
 };
-
-#[tokio::test]
-#[should_panic(expected = "one key was paid twice")]
-async fn known_issue_an_old_copy_of_a_wallet_pays_a_key_again() {
-    let stage = stage().await;
-    let (newest, old_copy) = (new_directory(), new_directory());
-    let paid =
-        wallet(&stage.fixture, stage.options.clone(), newest.path()).pay("order", b"5").await;
-    assert!(matches!(paid, Ok(Payment::Paid(_))), "{paid:?}");
-    _ = wallet(&stage.fixture, stage.options.clone(), old_copy.path()).pay("order", b"5").await;
-    assert!(payments(&stage) < 2, "one key was paid twice");
-}
-
-#[tokio::test]
-async fn a_later_committee_file_cannot_finish_an_earlier_payment() {
-    let (stage, dir) = (stage().await, new_directory());
-    let settled = stage.transaction(0);
-    std::fs::write(dir.path().join("6b.0.lktx"), settled.to_bytes()).unwrap();
-    stage.ledger.chain.certify(&[settled]);
-
-    let cancel = async |pinned| wallet(pinned, stage.options.clone(), dir.path()).cancel("k").await;
-    let later = stage.fixture.successor(0..4, |_| {});
-    let by_later = cancel(&later).await.unwrap();
-    assert!(matches!(cancel(&stage.fixture).await, Ok(Payment::Paid(_))));
-    assert_ne!(by_later, Payment::Cancelled);
-    assert!(matches!(by_later, Payment::Paid(_)), "a settled payment stays unknown");
-}
 
 /// Whoever is asked for, it gives this excerpt.
 struct Omitting(Excerpt);

@@ -1,8 +1,6 @@
-//! What a wallet knows after a restart, a change of committee, or the loss of its directory.
+//! A wallet across a change of committee, on Ethereum, and with servers that fail.
 
 use std::{
-    fs,
-    path::{Path, PathBuf},
     sync::{Arc, Mutex},
     time::{Duration, SystemTime},
 };
@@ -18,14 +16,13 @@ use larkspur_api::{
     v1::{ledger_server::LedgerServer, member_server::MemberServer},
 };
 use larkspur_client::{
-    Client, EthereumNode, ExpectedPayment, Fate, Options, Outcome, Payment, Refusal, Slot, Wallet,
-    WalletError,
+    Client, EthereumNode, ExpectedPayment, Fate, Options, Order, Outcome, Payment, Refusal, Slot,
+    Wallet,
 };
 use larkspur_proof::{
     Batch, ClosingProof, Committees, Digest, Inbox, Position, Round, RoundHeader, Transaction,
     TransactionDraft, TxId, Via, fixtures::Fixture,
 };
-use tempfile::TempDir;
 use tokio_util::sync::CancellationToken;
 use tonic::service::Routes;
 
@@ -34,23 +31,8 @@ use crate::{
     stage::{Stage, serve},
 };
 
-pub fn new_directory() -> TempDir {
-    let dir = TempDir::new().unwrap();
-    Wallet::create(&dir).unwrap();
-    dir
-}
-
-pub fn payments(stage: &Stage) -> usize {
+fn payments(stage: &Stage) -> usize {
     stage.chain.batches.borrow().iter().flat_map(Batch::positions).count()
-}
-
-/// Removes the files that 0.2.0 did not write.
-fn keep_only_attempts_and_proofs(dir: &Path) {
-    for path in fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path()) {
-        if path.extension().is_none_or(|it| it != "lktx" && it != "proof") {
-            fs::remove_file(path).unwrap();
-        }
-    }
 }
 
 fn now_ms() -> u64 {
@@ -58,7 +40,7 @@ fn now_ms() -> u64 {
 }
 
 /// Members that confirm anything, at the present log time.
-pub async fn stage() -> Stage {
+async fn stage() -> Stage {
     let stage = Stage::new(&[Behaviour::Lax; 4]).await;
     stage.chain.set_log_time(now_ms());
     stage
@@ -87,52 +69,43 @@ pub async fn offline(fixture: &Fixture) -> Options {
 }
 
 /// The wallet of a new process, which has only the first committee file.
-pub fn wallet(fixture: &Fixture, options: Options, dir: &Path) -> Wallet {
-    let client = Client::new(fixture.committee.clone(), options).unwrap();
-    Wallet::open(client, fixture.sender.clone(), dir).unwrap()
+fn wallet(fixture: &Fixture, options: Options) -> Wallet {
+    Wallet::new(Client::new(fixture.committee.clone(), options).unwrap(), fixture.sender.clone())
 }
 
-/// Asks a new process that has no network.
-async fn assert_stays_paid(fixture: &Fixture, dir: &Path, paid: Payment) {
-    assert!(matches!(paid, Payment::Paid(_)), "{paid:?}");
-    let options = Options { deadline: Duration::from_secs(1), ..offline(fixture).await };
-    let later = wallet(fixture, options, dir).cancel("order").await.unwrap();
-    assert!(!matches!(later, Payment::Unknown { .. }), "what was paid is now unknown");
-    assert_eq!(later, paid);
+fn order(fixture: &Fixture, in_ms: u64, payload: Vec<u8>) -> Order {
+    Order::new(fixture.committee.network(), fixture.sender.public(), "k", now_ms() + in_ms, payload)
 }
 
 #[tokio::test]
-async fn a_payment_within_a_raised_limit_is_not_called_damaged() {
-    let (stage, dir) = (stage_after_a_change().await, new_directory());
-    let client = stage.client().await;
-    client.refresh_committees().await.unwrap();
-    let first = Wallet::open(client, stage.fixture.sender.clone(), &dir).unwrap();
-    let paid = first.pay("order", &vec![0; 100_000]).await.unwrap();
-    assert!(matches!(paid, Payment::Paid(_)), "{paid:?}");
-
-    let later = wallet(&stage.fixture, stage.options, dir.path()).cancel("order").await;
-    assert!(!matches!(later, Err(WalletError::Damaged(..))), "a true payment is called damaged");
-    assert_eq!(later.unwrap(), paid);
-}
-
-#[tokio::test]
-async fn an_offline_wallet_knows_what_it_paid_after_a_change_of_committee() {
-    let (stage, dir) = (stage_after_a_change().await, new_directory());
-    let paid = wallet(&stage.fixture, stage.options, dir.path()).pay("order", b"5").await;
-    assert_stays_paid(&stage.fixture, dir.path(), paid.unwrap()).await;
-}
-
-#[tokio::test]
-async fn a_wallet_whose_directory_is_missing_pays_no_key_again() {
-    let (stage, dir) = (stage().await, new_directory());
-    let paid = wallet(&stage.fixture, stage.options.clone(), dir.path()).pay("order", b"5").await;
-    assert!(matches!(paid, Ok(Payment::Paid(_))), "{paid:?}");
-
-    std::fs::remove_dir_all(&dir).unwrap();
-    if let Ok(again) = Wallet::open(stage.client().await, stage.fixture.sender.clone(), &dir) {
-        _ = again.pay("order", b"5").await;
+async fn copies_from_before_and_after_limits_were_raised_pay_one_attempt() {
+    let stage = stage_after_a_change().await;
+    let limit_ms = u64::from(stage.fixture.committee.parameters().max_lifetime_ms);
+    let order = Order { tries: 24, ..order(&stage.fixture, limit_ms * 3 / 2, vec![0; 100_000]) };
+    let informed = stage.client().await;
+    informed.refresh_committees().await.unwrap();
+    let informed = Wallet::new(informed, stage.fixture.sender.clone());
+    for copy in [wallet(&stage.fixture, stage.options.clone()), informed] {
+        let paid = copy.pay(&order).await;
+        let id = order.attempt_id(0);
+        assert!(matches!(&paid, Ok(Payment::Paid(it)) if *it.transaction.id() == id), "{paid:?}");
     }
-    assert!(payments(&stage) < 2, "one key was paid twice");
+    assert_eq!(payments(&stage), 1);
+}
+
+#[tokio::test]
+async fn a_later_committee_file_finds_an_earlier_payment() {
+    let stage = stage().await;
+    let order = order(&stage.fixture, 60_000, vec![5]);
+    let Ok(Payment::Paid(paid)) = wallet(&stage.fixture, stage.options.clone()).pay(&order).await
+    else {
+        panic!("not paid")
+    };
+    stage.ledger.chain.set_log_time(now_ms());
+    stage.ledger.chain.certify(&[paid.transaction]);
+    let by_later =
+        wallet(&stage.fixture.successor(0..4, |_| {}), stage.options).outcome(&order).await;
+    assert!(matches!(by_later, Ok(Payment::Paid(_))), "{by_later:?}");
 }
 
 /// A contract with at most one round. Forcing closes it at once.
@@ -180,39 +153,20 @@ impl EthereumNode for Contract {
 const FIRST_SLOT: Position = Position { round: Round(1), offset: 0 };
 
 #[tokio::test]
-async fn on_ethereum_a_wallet_believes_the_ledgers_proof_that_it_saved() {
-    let (fixture, dir) = (Fixture::new(4).on_chain(), new_directory());
+async fn on_ethereum_a_wallet_forces_and_a_merchant_checks_through_their_node() {
+    let fixture = Fixture::new(4).on_chain();
+    let order = Order { is_ledger_only: true, ..order(&fixture, 60_000, vec![5]) };
+    assert!(wallet(&fixture, offline(&fixture).await).pay(&order).await.is_err());
     let ethereum = Some(Arc::new(Contract(Mutex::default())) as _);
     let options = Options { ethereum, ..offline(&fixture).await };
-    let paid = wallet(&fixture, options, dir.path()).force("order", b"5").await;
-    assert_stays_paid(&fixture, dir.path(), paid.unwrap()).await;
-}
-
-#[tokio::test]
-async fn a_wallet_of_0_2_0_fetches_closing_proofs_once_and_then_needs_no_network() {
-    let (stage, dir) = (stage_after_a_change().await, new_directory());
-    let open = || wallet(&stage.fixture, stage.options.clone(), dir.path());
-    let paid = open().pay("order", &vec![0; 100_000]).await.unwrap();
-    keep_only_attempts_and_proofs(dir.path());
-    // This ledger does not have the payment, as if it had pruned it.
-    assert_eq!(open().cancel("order").await.unwrap(), paid);
-    assert_stays_paid(&stage.fixture, dir.path(), paid).await;
-    assert!(matches!(open().pay("next", b"6").await, Ok(Payment::Paid(_))));
-}
-
-#[tokio::test]
-async fn on_ethereum_a_merchant_and_a_wallet_of_0_2_0_ask_their_node() {
-    let (fixture, dir) = (Fixture::new(4).on_chain(), new_directory());
-    let ethereum = Some(Arc::new(Contract(Mutex::default())) as _);
-    let options = Options { ethereum, ..offline(&fixture).await };
-    let open = || wallet(&fixture, options.clone(), dir.path());
-    let Ok(Payment::Paid(paid)) = open().force("order", b"5").await else { panic!("not paid") };
+    let Ok(Payment::Paid(paid)) = wallet(&fixture, options.clone()).pay(&order).await else {
+        panic!("not paid")
+    };
     let merchant = Client::new(fixture.committee.clone(), options.clone()).unwrap();
-    let expected = ExpectedPayment { sender: None, payload: b"5" };
+    let expected = ExpectedPayment { sender: None, payload: &[5] };
     let sale = expected.verify_by(&merchant, &paid.proof, Some(paid.transaction.bytes())).await;
-    assert_eq!(sale, Ok(paid));
-    keep_only_attempts_and_proofs(dir.path());
-    assert_stays_paid(&fixture, dir.path(), open().cancel("order").await.unwrap()).await;
+    assert_eq!(sale.as_ref(), Ok(&paid));
+    assert_eq!(wallet(&fixture, options).outcome(&order).await.unwrap(), Payment::Paid(paid));
 }
 
 #[tokio::test]
@@ -227,33 +181,21 @@ async fn a_new_client_sends_and_judges_a_transaction_within_a_raised_limit() {
     assert!(matches!(client().fate(&unsent).await, Ok(Fate::Dead(_))));
 }
 
-#[test]
-fn a_wallet_is_created_only_once() {
-    assert!(Wallet::create(new_directory()).is_err());
-}
-
-#[tokio::test]
-async fn a_wallet_knows_what_it_paid_before_a_newer_committee_file_was_pinned() {
-    let (stage, dir) = (stage().await, new_directory());
-    let paid = wallet(&stage.fixture, stage.options, dir.path()).pay("order", b"5").await;
-    assert_stays_paid(&stage.fixture.successor(4..8, |_| {}), dir.path(), paid.unwrap()).await;
-}
-
 #[tokio::test(start_paused = true)]
 async fn frozen_servers_hold_up_a_large_payment_no_longer_than_its_deadline() {
-    let (fixture, dir) = (Fixture::new(4), new_directory());
+    let fixture = Fixture::new(4);
     let frozen = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     let ledger_url = Some(format!("http://{}", frozen.local_addr().unwrap()));
     let deadline = Duration::from_millis(100);
     let options = Options { deadline, ledger_url, ..offline(&fixture).await };
-    let (wallet, payload) = (wallet(&fixture, options, dir.path()), vec![0; 100_000]);
-    let ended = tokio::time::timeout(2 * deadline, wallet.pay("order", &payload)).await;
-    assert!(matches!(ended, Ok(Err(WalletError::Invalid(_)))), "{ended:?}");
+    let (wallet, order) = (wallet(&fixture, options), order(&fixture, 60_000, vec![0; 100_000]));
+    let ended = tokio::time::timeout(2 * deadline, wallet.pay(&order)).await;
+    assert!(matches!(ended, Ok(Ok(Payment::Unknown { .. }))), "{ended:?}");
 }
 
 #[tokio::test]
 async fn a_refusal_at_the_ledgers_address_does_not_end_the_sending_to_members() {
-    let (mut stage, dir) = (stage().await, new_directory());
+    let mut stage = stage().await;
     let refused = CancellationToken::new();
     let refuse = {
         let refused = refused.clone();
@@ -271,19 +213,9 @@ async fn a_refusal_at_the_ledgers_address_does_not_end_the_sending_to_members() 
         let member = Routes::new(MemberServer::new(member.clone())).into_axum_router();
         stage.options.member_urls.insert(id, serve(member.layer(map_request(hold)).into()).await);
     }
-    let paid = wallet(&stage.fixture, stage.options, dir.path()).pay("order", b"5").await;
+    let paid =
+        wallet(&stage.fixture, stage.options).pay(&order(&stage.fixture, 10_000, vec![5])).await;
     assert!(matches!(paid, Ok(Payment::Paid(_))), "{paid:?}");
-}
-
-#[tokio::test]
-async fn on_ethereum_a_wallet_forces_with_the_greatest_lifetime() {
-    let (fixture, dir, start_ms) = (Fixture::new(4).on_chain(), new_directory(), now_ms());
-    let ethereum = Some(Arc::new(Contract(Mutex::default())) as _);
-    let options = Options { ethereum, ..offline(&fixture).await };
-    let paid = wallet(&fixture, options, dir.path()).force("order", b"5").await;
-    let Ok(Payment::Paid(paid)) = paid else { panic!("{paid:?}") };
-    let greatest_ms = u64::from(fixture.committee.parameters().max_lifetime_ms);
-    assert!((start_ms..=now_ms()).contains(&(paid.transaction.id().expiry_ms() - greatest_ms)));
 }
 
 #[tokio::test]
@@ -294,88 +226,4 @@ async fn a_stream_names_the_predecessor_of_a_payload_within_a_raised_limit() {
     let (mut stream, _) = client.stream(Duration::from_secs(200));
     let [first, second] = [(); 2].map(|()| stream.sign(&vec![0; 100_000], &stage.fixture.sender));
     assert_eq!(second.after(), Some(*first.id()));
-}
-
-#[tokio::test]
-async fn a_new_process_signs_with_any_lifetime_that_the_network_allows_and_no_other() {
-    let (stage, dir) = (stage_after_a_change().await, new_directory());
-    let limit_ms = 2 * u64::from(stage.fixture.committee.parameters().max_lifetime_ms);
-    let mut wallet = wallet(&stage.fixture, stage.options, dir.path());
-    wallet.lifetime = Duration::from_millis(limit_ms + 1);
-    let refused = wallet.pay("order", b"5").await;
-    assert!(matches!(refused, Err(WalletError::Invalid(_))), "{refused:?}");
-    assert!(wallet.unfinished().await.unwrap().is_empty());
-    wallet.lifetime = Duration::from_millis(limit_ms * 3 / 4);
-    assert!(matches!(wallet.pay("order", b"5").await, Ok(Payment::Paid(_))));
-}
-
-#[tokio::test]
-async fn a_copy_takes_the_time_and_the_greatest_lifetime_from_the_network() {
-    let (stage, original) = (stage_after_a_change().await, new_directory());
-    let limit_ms = 2 * u64::from(stage.fixture.committee.parameters().max_lifetime_ms);
-    // So this machine's clock is ten minutes slow.
-    stage.chain.certify_after(600_000, &[]);
-    let present_ms = stage.chain.batches.borrow().last().unwrap().header().log_time_ms;
-    let (.., until_ms) = begin_search(&stage, &original).await;
-    assert!(until_ms >= present_ms + limit_ms, "the search ends too early");
-}
-
-/// Has a new copy choose the time to search. Returns the copy, the file that says so, and that time's end.
-async fn begin_search(stage: &Stage, original: &TempDir) -> (TempDir, PathBuf, u64) {
-    let copy = TempDir::new().unwrap();
-    for name in ["larkspur-wallet", "identity", "tally"] {
-        fs::copy(original.path().join(name), copy.path().join(name)).unwrap();
-    }
-    let options = Options { deadline: Duration::from_millis(500), ..stage.options.clone() };
-    let wallet = wallet(&stage.fixture, options, copy.path());
-    loop {
-        assert!(matches!(wallet.cancel("order").await, Ok(Payment::Unknown { .. })));
-        if let Some(gap) = files_named(&copy, "copy.").pop() {
-            let text = fs::read_to_string(&gap).unwrap();
-            return (copy, gap, text.split_whitespace().nth(1).unwrap().parse().unwrap());
-        }
-    }
-}
-
-fn files_named(dir: &TempDir, prefix: &str) -> Vec<PathBuf> {
-    let files = fs::read_dir(dir).unwrap().map(Result::unwrap);
-    let named = files.filter(|it| it.file_name().to_string_lossy().starts_with(prefix));
-    named.map(|it| it.path()).collect()
-}
-
-#[tokio::test]
-async fn a_fast_clock_lengthens_a_search_by_a_lifetime_at_most() {
-    let stage = Stage::new(&[Behaviour::Lax; 4]).await;
-    let limit_ms = u64::from(stage.fixture.committee.parameters().max_lifetime_ms);
-    // So this machine's clock is eight hours fast.
-    stage.chain.set_log_time(now_ms() - 8 * 3_600_000);
-    stage.chain.certify_after(1, &[]);
-    let present_ms = stage.chain.batches.borrow().last().unwrap().header().log_time_ms;
-    let (.., until_ms) = begin_search(&stage, &new_directory()).await;
-    assert_eq!(until_ms, present_ms + 2 * limit_ms);
-}
-
-#[tokio::test]
-async fn damage_to_the_time_of_a_search_is_an_error() {
-    let stage = stage().await;
-    stage.chain.certify_after(1, &[]);
-    let (copy, gap, _) = begin_search(&stage, &new_directory()).await;
-    let whole = fs::read_to_string(&gap).unwrap();
-    let options = Options { deadline: Duration::from_millis(500), ..stage.options };
-    for damaged in [&whole[..20], &whole.replace(" 1", " 0")] {
-        fs::write(&gap, damaged).unwrap();
-        let said = wallet(&stage.fixture, options.clone(), copy.path()).cancel("order").await;
-        assert!(said.is_err_and(|it| it.to_string().ends_with("is damaged")), "{damaged}");
-    }
-}
-
-#[tokio::test]
-async fn callers_that_all_miss_the_tally_agree_on_one_origin() {
-    let (fixture, dir) = (Fixture::new(4), new_directory());
-    fs::remove_file(dir.path().join("tally")).unwrap();
-    let options = Options { deadline: Duration::ZERO, ..offline(&fixture).await };
-    let wallet = wallet(&fixture, options, dir.path());
-    let said = future::join_all((0..20).map(|_| wallet.cancel("order"))).await;
-    assert!(said.iter().all(|it| matches!(it, Ok(Payment::Unknown { .. }))), "{said:?}");
-    assert_eq!(files_named(&dir, "removed.").len(), 1);
 }

@@ -1,187 +1,78 @@
-//! Wallets' directories, and what each SDK must say of them with no network. `UPDATE_DOCS=1` writes
-//! them to `docs/spec/wallet-vectors.json`, where the other SDKs' tests read them.
+//! `docs/spec/wallet-vectors.json`.
 
-use std::{collections::BTreeMap, env, fs, io::ErrorKind, sync::Arc, time::Duration};
+use std::sync::{Arc, Mutex};
 
-use larkspur_client::{Client, Options, Payment, Wallet, WalletError};
-use larkspur_proof::{
-    ClosingProof, Committee, CommitteeFile, Digest, ForcedProof, Preconfirmation, Round, SecretKey,
-    Transaction, TransactionDraft, Via, codec::Codec, fixtures::Fixture,
-};
-use serde_json::{Value, json};
+use larkspur_client::{Order, Payment, SenderKey, Wallet};
+use larkspur_proof::{SecretKey, Signature, Transaction, codec::Codec};
+use serde_json::Value;
 
-use crate::stage::Chain;
-
-const PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/spec/wallet-vectors.json");
-const PAYLOAD: &str = "more than the first epoch allows";
-
-fn sender() -> SecretKey {
-    SecretKey::from_seed(&[7; 32])
+fn vectors() -> Value {
+    serde_json::from_str(include_str!("../../../../docs/spec/wallet-vectors.json")).unwrap()
 }
 
-fn unreachable(file: &mut CommitteeFile, max_payload_bytes: u32) {
-    let urls = file.members.iter_mut().map(|it| &mut it.url).chain([&mut file.ledger.url]);
-    urls.for_each(|url| *url = "http://127.0.0.1:0".into());
-    file.parameters.max_payload_bytes = max_payload_bytes;
+fn bytes(text: &Value) -> Vec<u8> {
+    hex::decode(text.as_str().unwrap()).unwrap()
 }
 
-fn with_limit(mut fixture: Fixture, max_payload_bytes: u32) -> Fixture {
-    let mut file = fixture.committee.file().clone();
-    unreachable(&mut file, max_payload_bytes);
-    fixture.committee = Arc::new(Committee::new(file).unwrap());
-    fixture
+/// With the vectors' network and sender.
+fn order(name: &Value, deadline_ms: &Value, payload: Vec<u8>) -> Order {
+    let all = vectors();
+    let network = Codec::from_bytes(bytes(&all["network"])).unwrap();
+    let sender = Codec::from_bytes(bytes(&all["sender"])).unwrap();
+    Order::new(network, sender, name.as_str().unwrap(), deadline_ms.as_u64().unwrap(), payload)
 }
 
-fn signed(fixture: &Fixture, via: Via, salt: u64) -> Transaction {
-    let (network, expiry_ms) = (fixture.committee.network(), Chain::START_MS + 60_000);
-    TransactionDraft { network, via, expiry_ms, salt, payload: PAYLOAD.as_bytes() }.sign(&sender())
-}
-
-fn forced(fixture: &Fixture, transaction: &Transaction) -> ForcedProof {
-    let inbox = fixture.log().round(Round(1), 9, Digest::ZERO, vec![transaction.clone()]);
-    let path = inbox.entries.tree().path(0);
-    ForcedProof { round: inbox.round, id: *transaction.id(), entry: 0, path }
-}
-
-fn flipped(bytes: &[u8], at: usize) -> Vec<u8> {
-    let mut bytes = bytes.to_vec();
-    bytes[at] ^= 1;
-    bytes
-}
-
-/// `said` is what `pay` and `cancel` say of the key "k", and then what `unfinished` does.
-fn case(name: &str, files: &[(&str, &[u8])], said: [&str; 2]) -> Value {
-    let files = BTreeMap::from_iter(files.iter().map(|(name, it)| (name, hex::encode(it))));
-    json!({ "name": name, "files": files, "outcome": said[0], "unfinished": said[1] })
-}
-
-fn after_a_change() -> Value {
-    let first = with_limit(Fixture::new(4), 16);
-    let chain = Chain::new(&first);
-    let closing = chain.close(&first.successor(0..4, |file| unreachable(file, 64)));
-    let closing = ClosingProof::of(&closing).unwrap().to_bytes();
-    let [ours, twin] = [0, 1].map(|salt| signed(&first, Via::Either, salt));
-    let [confirmed, of_twin] = [ours.clone(), twin].map(|it| {
-        let held = chain.certify(std::slice::from_ref(&it)).remove(0);
-        Preconfirmation { transaction: Some(it), ..held }.to_bytes()
-    });
-    let (attempt, proof) = (("6b.0.lktx", &ours.bytes()[..]), ("6b.0.proof", &confirmed[..]));
-    let (epoch, rotten) = (("epoch.1.lkcp", &closing[..]), flipped(&closing, 100));
-    let (paid, cancelled) = (["paid", "unlisted"], (attempt.0, &b"cancelled\n"[..]));
-    let directories = [
-        case("a proof of a later epoch", &[attempt, proof, epoch], paid),
-        case(
-            "a damaged closing proof and its copy",
-            &[attempt, proof, (epoch.0, &rotten), ("epoch.1.1.lkcp", epoch.1)],
-            paid,
-        ),
-        case(
-            "a forced proof within a raised limit",
-            &[attempt, (proof.0, &forced(&first, &ours).to_bytes())],
-            paid,
-        ),
-        case("no closing proof", &[attempt, proof], ["unknown", "unlisted"]),
-        case("an attempt within a raised limit", &[attempt], ["unknown", "listed"]),
-        case(
-            "the proof of a like payment",
-            &[attempt, (proof.0, &of_twin), epoch],
-            ["unknown", "listed"],
-        ),
-        case(
-            "a proof without its attempt",
-            &[("larkspur-wallet", b""), proof, epoch],
-            ["damaged", "unlisted"],
-        ),
-        case("a proof of a cancelled attempt", &[cancelled, proof, epoch], ["damaged", "unlisted"]),
-        case(
-            "a second attempt without the first",
-            &[("6b.1.lktx", attempt.1)],
-            ["damaged", "listed"],
-        ),
-        case("an empty mount point", &[], ["missing", "missing"]),
-    ];
-    json!({ "committee": first.committee.file(), "directories": directories })
-}
-
-fn with_a_newer_file() -> Value {
-    let first = with_limit(Fixture::new(4), 64);
-    let (ours, file) = (signed(&first, Via::Either, 0), first.json());
-    let proof = Chain::new(&first).certify(std::slice::from_ref(&ours)).remove(0).to_bytes();
-    let files = [
-        ("6b.0.lktx", &ours.bytes()[..]),
-        ("6b.0.proof", &proof),
-        ("epoch.1.json", file.as_bytes()),
-    ];
-    let directories = [case("a proof from before the pinned epoch", &files, ["paid", "unlisted"])];
-    let second = first.successor(4..8, |file| unreachable(file, 64));
-    json!({ "committee": second.committee.file(), "directories": directories })
-}
-
-fn on_ethereum() -> Value {
-    let fixture = with_limit(Fixture::new(4).on_chain(), 64);
-    let ours = signed(&fixture, Via::Ledger, 0);
-    let proof = forced(&fixture, &ours);
-    let (name, proof) = (format!("round.{}", proof.round.header.digest()), proof.to_bytes());
-    let (attempt, round) = (("6b.0.lktx", &ours.bytes()[..]), (&*name, &b"final\n"[..]));
-    let directories = [
-        case(
-            "a round that was final",
-            &[attempt, ("6b.0.proof", &proof), round],
-            ["paid", "unlisted"],
-        ),
-        case(
-            "a damaged round",
-            &[attempt, ("6b.0.proof", &flipped(&proof, 19)), round],
-            ["unknown", "unlisted"],
-        ),
-        case("a ledger-only attempt", &[attempt], ["unknown", "listed"]),
-    ];
-    json!({ "committee": fixture.committee.file(), "directories": directories })
-}
-
-fn word_for(error: WalletError) -> &'static str {
-    match error {
-        WalletError::Damaged(..) => "damaged",
-        WalletError::Io(error) if error.kind() == ErrorKind::NotFound => "missing",
-        other => panic!("{other}"),
-    }
-}
-
-async fn check(committee: &Arc<Committee>, case: &Value) {
-    let dir = tempfile::tempdir().unwrap();
-    for (name, bytes) in case["files"].as_object().unwrap() {
-        fs::write(dir.path().join(name), hex::decode(bytes.as_str().unwrap()).unwrap()).unwrap();
-    }
-    let options = Options { deadline: Duration::from_millis(200), ..Options::default() };
-    let client = || Client::new(committee.clone(), options.clone()).unwrap();
-    let open = || Wallet::open(client(), sender(), &dir).unwrap();
-    let listing = open().unfinished().await;
-    let listing =
-        listing.map_or_else(word_for, |it| if it.is_empty() { "unlisted" } else { "listed" });
-    assert_eq!(listing, case["unfinished"], "{}", case["name"]);
-    for outcome in [open().cancel("k").await, open().pay("k", PAYLOAD.as_bytes()).await] {
-        let outcome = outcome.map_or_else(word_for, |payment| match payment {
-            Payment::Paid(_) => "paid",
-            Payment::Cancelled => "cancelled",
-            Payment::Unknown { .. } => "unknown",
-        });
-        assert_eq!(outcome, case["outcome"], "{}", case["name"]);
+#[test]
+fn an_order_has_its_encoding_and_its_attempts() {
+    for it in vectors()["orders"].as_array().unwrap() {
+        let [tries, step_ms] = ["tries", "step_ms"].map(|name| it[name].as_u64().unwrap() as u32);
+        let base = order(&it["name"], &it["deadline_ms"], bytes(&it["payload"]));
+        let order = Order { tries, step_ms, is_ledger_only: it["ledger_only"] == true, ..base };
+        assert_eq!(order.to_bytes(), bytes(&it["hex"]));
+        assert_eq!(Order::from_bytes(bytes(&it["hex"])).as_ref(), Ok(&order));
+        for attempt in it["attempts"].as_array().unwrap() {
+            let id = order.attempt_id(attempt["number"].as_u64().unwrap() as u32);
+            assert_eq!(id.to_string(), attempt["id"]);
+            assert_eq!(&id, Transaction::from_bytes(bytes(&attempt["hex"])).unwrap().id());
+        }
     }
 }
 
 #[tokio::test]
-async fn a_wallet_with_no_network_says_what_the_published_vectors_say() {
-    let networks = [after_a_change(), with_a_newer_file(), on_ethereum()];
-    for network in &networks {
-        let committee = Arc::new(Committee::from_json(&network["committee"].to_string()).unwrap());
-        for case in network["directories"].as_array().unwrap() {
-            check(&committee, case).await;
-        }
+async fn a_remote_key_is_asked_for_the_signature_that_the_vectors_have() {
+    let (all, stage) =
+        (vectors(), crate::stage::Stage::new(&[crate::member::Behaviour::Lax; 4]).await);
+    let order = Order::from_bytes(bytes(&all["orders"][0]["hex"])).unwrap();
+    let signed = Transaction::from_bytes(bytes(&all["orders"][0]["attempts"][0]["hex"])).unwrap();
+    let (asked, signature) = (Arc::new(Mutex::new(Vec::new())), signed.signature());
+    let noted = asked.clone();
+    let key = SenderKey::remote(SecretKey::from_seed(&[7; 32]).public(), move |message| {
+        noted.lock().unwrap().push(message);
+        std::future::ready(Ok::<Signature, std::io::Error>(signature))
+    });
+    stage.chain.certify(std::slice::from_ref(&signed));
+    let paid = Wallet::new(stage.client().await, key).outcome(&order).await;
+    assert!(matches!(&paid, Ok(Payment::Paid(it)) if it.transaction == signed), "{paid:?}");
+    let message = Transaction::DOMAIN.tag(&signed.id().hash().0);
+    assert_eq!((message.len(), &asked.lock().unwrap()[..]), (47, &[message][..]));
+}
+
+#[test]
+fn a_damaged_order_is_refused() {
+    for it in vectors()["invalid_orders"].as_array().unwrap() {
+        assert!(Order::from_bytes(bytes(&it["hex"])).is_err(), "{}", it["why"]);
     }
-    let vectors = json!({ "seed": hex::encode([7; 32]), "payload": PAYLOAD, "networks": networks });
-    let text = format!("{vectors:#}\n");
-    if env::var_os("UPDATE_DOCS").is_some() {
-        fs::write(PATH, &text).unwrap();
+}
+
+#[test]
+fn an_id_gives_the_name_and_the_deadline() {
+    let all = vectors();
+    let Order { network, sender, .. } = order(&"k".into(), &0.into(), Vec::new());
+    let from = |id: &Value| Order::from_id(network, sender, id.as_str().unwrap(), "5");
+    for it in all["ids"].as_array().unwrap() {
+        assert_eq!(from(&it["id"]), Ok(order(&it["name"], &it["deadline_ms"], b"5".into())));
     }
-    assert!(fs::read_to_string(PATH).unwrap() == text, "run this with UPDATE_DOCS=1");
+    for id in all["invalid_ids"].as_array().unwrap() {
+        assert!(from(id).is_err(), "{id}");
+    }
 }

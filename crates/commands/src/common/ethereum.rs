@@ -63,6 +63,11 @@ pub struct AccountArgs {
 }
 
 impl AccountArgs {
+    /// Whether an account was named.
+    pub fn is_given(&self) -> bool {
+        self.ethereum_key.is_some()
+    }
+
     /// Lets `node` send transactions from this account.
     pub fn pay_for(&self, node: Ethereum) -> Result<Ethereum> {
         let advice = "make a key with `larkspur ethereum key FILE`, send its account some ether, and \

@@ -2,7 +2,7 @@
 
 use std::{
     cell::Cell,
-    iter,
+    fs, io, iter,
     path::{Path, PathBuf},
 };
 
@@ -11,6 +11,8 @@ use larkspur_proof::{Preconfirmation, Transaction, TxId, codec::Codec};
 use larkspur_store::small_file::{self, Writing};
 
 use crate::common::{Advise, Result};
+
+const MAX_TEXT_MIB: u64 = 64;
 
 /// Where a command writes its result.
 #[derive(clap::Args)]
@@ -107,6 +109,68 @@ pub fn read(path: &Path) -> Result<Vec<u8>> {
     small_file::read(path)
         .with_context(|| format!("cannot read {}", path.display()))
         .advise("check that the path names a file that you can read")
+}
+
+/// The files that are named, and those with one of these extensions in the directories that are.
+pub fn list(paths: Vec<PathBuf>, extensions: &[&str]) -> Result<Vec<PathBuf>> {
+    let (directories, mut files): (Vec<_>, Vec<_>) = paths.into_iter().partition(|it| it.is_dir());
+    for directory in directories {
+        let unreadable = || format!("cannot read {}", directory.display());
+        for entry in fs::read_dir(&directory).with_context(unreadable)? {
+            let path = entry.with_context(unreadable)?.path();
+            if path.extension().is_some_and(|it| extensions.iter().any(|wanted| it == *wanted)) {
+                files.push(path);
+            }
+        }
+    }
+    if files.is_empty() {
+        return Err(anyhow!("there is no .{} file there", extensions[0]))
+            .advise("check the directory's name");
+    }
+    files.sort();
+    files.dedup();
+    Ok(files)
+}
+
+/// The lines of a text file that are not empty, each with its number, counted from 1.
+pub fn read_lines(path: &Path) -> Result<Vec<(usize, String)>> {
+    let text = (small_file::read_at_most(path, MAX_TEXT_MIB).and_then(small_file::unmarked))
+        .and_then(|bytes| io::read_to_string(bytes.as_slice()))
+        .with_context(|| format!("cannot read {}", path.display()))
+        .advise("give a text file in UTF-8")?;
+    let lines = (1..).zip(text.lines()).filter(|(_, line)| !line.is_empty());
+    if let Some((number, _)) = lines.clone().find(|(_, line)| line.contains(['\r', '\0'])) {
+        return Err(anyhow!("line {number} of {} has a carriage return or a NUL", path.display()))
+            .advise("save it as UTF-8, with LF or CRLF at the end of each line");
+    }
+    Ok(lines.map(|(number, line)| (number, line.into())).collect())
+}
+
+/// Writes a file that can be made again, and so is not synced. One that is there stays, if it has
+/// `mark` in it and so is about the same transaction.
+pub fn write_unless_taken(path: &Path, bytes: &[u8], mark: &[u8]) -> anyhow::Result<()> {
+    let how = Writing { syncs: false, ..Writing::NEW };
+    let written = match small_file::write(path, bytes, how) {
+        Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {
+            match small_file::read(path) {
+                Ok(old) if old.windows(mark.len()).any(|it| it == mark) => Ok(()),
+                // What a power loss leaves of a file that was not synced.
+                Ok(old) if old.iter().all(|byte| *byte == 0) => {
+                    small_file::write(path, bytes, Writing { may_replace: true, ..how })
+                }
+                _ => Err(io::Error::other("it exists, and is another transaction's")),
+            }
+        }
+        written => written,
+    };
+    written.with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// The same for a transaction, as a `.lktx` file beside `sibling`.
+pub fn write_transaction(sibling: &Path, transaction: &Transaction) -> anyhow::Result<PathBuf> {
+    let (path, bytes) = (sibling.with_extension("lktx"), transaction.bytes());
+    let unsigned = &bytes[..bytes.len() - transaction.signature().0.len()];
+    write_unless_taken(&path, bytes, unsigned).map(|()| path)
 }
 
 /// The signed transaction in its own file, or in a pre-confirmation that is of that transaction.

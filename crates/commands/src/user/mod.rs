@@ -20,14 +20,15 @@ pub(crate) use self::{
     accusation::Accusation,
     document::{Document, read_unwrapped},
     fate::{Held, dead},
-    files::{kind_of, transaction_in},
+    files::{kind_of, list, read_lines, transaction_in, write_transaction, write_unless_taken},
+    payload::PayloadArgs,
     promise::Promise,
     proofs::{
-        Summary, committees_for, decode_proof, invalid, learn, learn_epoch_of, learn_file,
+        Summary, committees_for, decode_proof, encode, invalid, learn, learn_epoch_of, learn_file,
         read_closing_proofs, read_proof, verify_proof, wait_for_epoch_of,
     },
     receipt::{Receipt, Settlement},
-    signing::{TransactionArgs, predecessor, require_network},
+    signing::{TransactionArgs, load_key, predecessor, require_network},
 };
 pub use self::{
     epochs::Listing,

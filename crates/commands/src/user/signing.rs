@@ -10,6 +10,7 @@ use std::{
 use anyhow::{Context, anyhow};
 use larkspur_client::{Client, Code, Refusal};
 use larkspur_proof::{Committee, Parameters, SecretKey, Transaction, TransactionDraft, TxId, Via};
+use rayon::prelude::*;
 
 use super::{
     NOBODY_ANSWERS, OutArgs, Promise, explain, kind_of, payload::PayloadArgs, read, read_unwrapped,
@@ -38,6 +39,34 @@ impl TransactionArgs {
         self.lifetime.get_or_insert(committee.parameters().max_lifetime_ms / 1_000);
     }
 
+    pub fn has_key(&self) -> bool {
+        self.key.is_some()
+    }
+
+    fn key(&self) -> Result<SecretKey> {
+        self.key.as_deref().map_or_else(|| Ok(SecretKey::from_seed(&rand::random())), load_key)
+    }
+
+    /// Signs these payloads, in place of the one in the arguments.
+    pub async fn sign_all(
+        &self,
+        client: &Client,
+        payloads: &[String],
+        via: Via,
+    ) -> Result<Vec<Transaction>> {
+        self.check_lifetime(client).await?;
+        let largest = payloads.iter().map(String::len).max().unwrap_or(0);
+        let committee = newest_unless(client, |it| largest <= it.max_payload_bytes as usize).await;
+        let (key, lifetime) = (self.key()?, Duration::from_secs(self.lifetime_seconds().into()));
+        let sign = |payload: &String| {
+            let draft = TransactionDraft { via, ..client.draft(payload.as_bytes(), lifetime) };
+            let signed = draft.sign(&key);
+            signed.check_fits(&committee).map(|()| signed)
+        };
+        let signed = payloads.par_iter().map(sign).collect::<std::result::Result<_, _>>();
+        signed.advise("nothing was sent: shorten the longest line")
+    }
+
     fn lifetime_seconds(&self) -> u32 {
         self.lifetime.unwrap_or(60)
     }
@@ -57,12 +86,7 @@ impl TransactionArgs {
             require_network(&transaction, client.committee())?;
             return Ok(transaction);
         }
-        let key = match &self.key {
-            Some(path) => larkspur_ledger::load_key(path)
-                .advise("make a key with `larkspur sender-key FILE`")?,
-            None => SecretKey::from_seed(&rand::random()),
-        };
-        let payload = self.input.read(output)?;
+        let (key, payload) = (self.key()?, self.input.read(output)?);
         let bytes =
             payload.len() + if matches!(via, Via::After(_)) { size_of::<TxId>() } else { 0 };
         let committee = newest_unless(client, |it| bytes <= it.max_payload_bytes as usize).await;
@@ -115,6 +139,10 @@ impl TransactionArgs {
         Err(anyhow!("a lifetime of {seconds} s is over this network's limit of {limit} s"))
             .advise("nothing was sent: pass a shorter --lifetime")
     }
+}
+
+pub fn load_key(path: &Path) -> Result<SecretKey> {
+    larkspur_ledger::load_key(path).advise("make a key with `larkspur sender-key FILE`")
 }
 
 /// The newest committee. The network is asked for it unless the known limits are enough, as they never

@@ -1,24 +1,26 @@
 //! A wallet, a real ledger, and members that confirm nothing.
 
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
-use larkspur_client::{Client, Code, Options, Payment, Wallet};
-use larkspur_proof::{Transaction, codec::Codec};
+use larkspur_client::{Client, Code, Options, Order, Payment, Wallet};
 
 use crate::stage::{Stage, eventually};
 
-#[tokio::test]
-async fn a_wallet_gets_past_a_silent_committee_even_once_its_attempt_has_expired() {
-    let ((stage, chain), dir) = (Stage::new().await, tempfile::tempdir().unwrap());
-    let options = Options { deadline: Duration::from_secs(24), ..Options::default() };
-    let client = Client::new(stage.committee.clone(), options).unwrap();
-    Wallet::create(&dir).unwrap();
-    let mut wallet = Wallet::open(client, chain.fixture.sender, &dir).unwrap();
-    wallet.lifetime = Duration::from_secs(16);
-    _ = wallet.pay("order", b"5").await.unwrap();
-    eventually("it is paid", async || match wallet.force("order", b"5").await.unwrap() {
-        Payment::Unknown { last_refusal: Some(refusal) } if refusal.code == Code::Expired => {
-            panic!("the key can no longer be forced")
+/// A wallet whose calls last this long, and an order whose deadline is that far off.
+async fn begin(call_seconds: u64, in_ms: u64) -> (Stage, Client, Wallet, Order) {
+    let (stage, chain) = Stage::new().await;
+    let options = Options { deadline: Duration::from_secs(call_seconds), ..Options::default() };
+    let (client, key) =
+        (Client::new(stage.committee.clone(), options).unwrap(), chain.fixture.sender);
+    let deadline_ms = UNIX_EPOCH.elapsed().unwrap().as_millis() as u64 + in_ms;
+    let order = Order::new(stage.committee.network(), key.public(), "k", deadline_ms, "5");
+    (stage, client.clone(), Wallet::new(client, key), Order { tries: 2, step_ms: 200_000, ..order })
+}
+
+async fn force(wallet: &Wallet, order: &Order) {
+    eventually("it is paid", async || match wallet.force(order).await.unwrap() {
+        Payment::Unknown { last_refusal: Some(refusal), .. } if refusal.code == Code::Expired => {
+            panic!("the order can no longer be forced")
         }
         outcome => matches!(outcome, Payment::Paid(_)).then_some(()),
     })
@@ -26,29 +28,29 @@ async fn a_wallet_gets_past_a_silent_committee_even_once_its_attempt_has_expired
 }
 
 #[tokio::test]
-#[should_panic(expected = "the key can no longer be forced")]
-async fn known_issue_a_wallet_cannot_force_an_attempt_that_expired_while_it_was_down() {
-    let ((stage, chain), dir) = (Stage::new().await, tempfile::tempdir().unwrap());
-    let client = |seconds| {
-        let options = Options { deadline: Duration::from_secs(seconds), ..Options::default() };
-        Client::new(stage.committee.clone(), options).unwrap()
-    };
-    let open = |seconds| Wallet::open(client(seconds), chain.fixture.sender.clone(), &dir).unwrap();
-    Wallet::create(&dir).unwrap();
-    let (mut crashing, restarted, client) = (open(0), open(3), client(3));
-    crashing.lifetime = Duration::from_secs(2);
-    _ = crashing.pay("k", b"5").await.unwrap();
-    let saved = std::fs::read(dir.path().join("6b.0.lktx")).unwrap();
-    let expiry_ms = Transaction::from_bytes(saved).unwrap().id().expiry_ms();
+async fn a_wallet_gets_past_a_silent_committee_even_once_its_attempt_has_expired() {
+    let (_stage, _, wallet, order) = begin(24, 16_000).await;
+    _ = wallet.pay(&order).await.unwrap();
+    force(&wallet, &order).await;
+}
+
+async fn force_after_the_first_attempt_has_expired(is_ledger_only: bool) {
+    let (_stage, client, wallet, order) = begin(3, 2_000).await;
     eventually("a round closes after the expiry", async || {
-        client.ledger_status().await.ok()?.final_round.filter(|it| it.header.closed_ms > expiry_ms)
+        let round = client.ledger_status().await.ok()?.final_round;
+        round.filter(|it| it.header.closed_ms > order.deadline_ms)
     })
     .await;
-    eventually("it is paid", async || match restarted.force("k", b"5").await.unwrap() {
-        Payment::Unknown { last_refusal: Some(refusal) } if refusal.code == Code::Expired => {
-            panic!("the key can no longer be forced")
-        }
-        outcome => matches!(outcome, Payment::Paid(_)).then_some(()),
-    })
-    .await;
+    force(&wallet, &Order { is_ledger_only, ..order }).await;
+}
+
+#[tokio::test]
+async fn a_ledger_only_order_is_forced_although_its_first_attempt_expired_while_it_was_down() {
+    force_after_the_first_attempt_has_expired(true).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the order can no longer be forced")]
+async fn known_issue_a_wallet_cannot_force_an_attempt_that_expired_while_it_was_down() {
+    force_after_the_first_attempt_has_expired(false).await;
 }

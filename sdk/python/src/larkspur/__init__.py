@@ -1,5 +1,7 @@
 """The Larkspur sequencer: sign, submit with failover, and verify offline."""
 
+from typing import TYPE_CHECKING
+
 from . import _fork as _fork
 from ._chain import (
     Batch,
@@ -14,9 +16,7 @@ from ._committee import Committee, Contract, Member, Parameters
 from ._encoding import Position
 from ._epochs import ClosingProof, Committees
 from ._errors import (
-    DamagedWallet,
     Invalid,
-    KeyReused,
     LarkspurError,
     Refusal,
     Retry,
@@ -38,17 +38,17 @@ from ._ledger import (
     SettlementProof,
 )
 from ._members import Options
+from ._order import Order
 from ._ordered import OrderedStream
 from ._stream import Token
 from ._submit import Confirmed, Outcome, Refused, Unknown
-from ._transaction import SenderKey, Transaction
+from ._transaction import RemoteKey, SenderKey, Transaction
 from ._verifier import Paid, UpperBound, Verifier
-from ._wallet import Cancelled, Payment, Wallet
+from ._wallet import UPGRADE, Lapsed, Payment, UnknownPayment, Wallet
 
 __all__ = [
     "AbsenceProof",
     "Batch",
-    "Cancelled",
     "CertificateKind",
     "CertifiedHeader",
     "Claim",
@@ -60,7 +60,6 @@ __all__ = [
     "ConfirmedHeader",
     "Conflict",
     "Contract",
-    "DamagedWallet",
     "Dead",
     "Evidence",
     "Excerpt",
@@ -72,12 +71,13 @@ __all__ = [
     "Inbox",
     "InclusionStatus",
     "Invalid",
-    "KeyReused",
+    "Lapsed",
     "LarkspurError",
     "Member",
     "NotYetKnown",
     "Opening",
     "Options",
+    "Order",
     "OrderedStream",
     "Outcome",
     "Paid",
@@ -87,6 +87,7 @@ __all__ = [
     "Preconfirmation",
     "Refusal",
     "Refused",
+    "RemoteKey",
     "Retry",
     "SafetyViolation",
     "SenderKey",
@@ -95,8 +96,17 @@ __all__ = [
     "Token",
     "Transaction",
     "Unknown",
+    "UnknownPayment",
     "UpperBound",
     "Verdict",
     "Verifier",
     "Wallet",
 ]
+
+if not TYPE_CHECKING:
+
+    def __getattr__(name: str) -> object:
+        """Tells an older program how to upgrade."""
+        if name in ("Cancelled", "DamagedWallet", "KeyReused"):
+            raise ImportError(f"{name} is gone, as {UPGRADE}")
+        raise AttributeError(f"module 'larkspur' has no attribute {name!r}")

@@ -39,17 +39,14 @@ from ._members import Members, Options
 from ._newest import Newest
 from ._ordered import OrderedStream
 from ._rpc import Response, Server, as_refusal
-from ._salts import Salts
 from ._search import LogSearch
 from ._submit import Outcome, Submission
-from ._transaction import SenderKey, Transaction, default_lifetime_ms
+from ._transaction import RemoteKey, SenderKey, Transaction, default_lifetime_ms
 from ._verifier import Paid, Verifier, claimed_round
 from .v1 import common_pb2, ledger_pb2, member_pb2
 
 T = TypeVar("T")
 
-PLACEHOLDER_EXPIRY_MS = 221_845_392_000_000
-"""In the year 9000, so that a wallet's placeholder can be neither sequenced nor proved dead."""
 _POLL_S = 0.25
 # How long a follower has to itself, before the contract is asked for a forced proof.
 _FOLLOWER_HEAD_START_S = 2.0
@@ -199,12 +196,14 @@ class Client:
         self._room -= len(transactions)
         return submission.outcome
 
-    def stream(self, key: SenderKey, *, lifetime_ms: int | None = None) -> OrderedStream:
+    def stream(
+        self, key: SenderKey | RemoteKey, *, lifetime_ms: int | None = None
+    ) -> OrderedStream:
         """A new stream, whose transactions keep their order through any failover.
 
         It signs with `key`, by default with a minute to live.
         """
-        expect(key, SenderKey, "the key", "a SenderKey")
+        expect(key, SenderKey | RemoteKey, "the key", "a SenderKey or a RemoteKey")
         if lifetime_ms is None:
             lifetime_ms = default_lifetime_ms(self.committee)
         expect(lifetime_ms, int, "lifetime_ms", "a whole number")
@@ -568,14 +567,14 @@ class Client:
         once the ledger has settled a batch with its log time or a later one.
         """
         if isinstance(what, Preconfirmation):
-            return await _poll(lambda: self._honoured(what))
+            return await poll(lambda: self._honoured(what))
         expect_key(what)
 
         async def settled() -> SettlementProof | None:
             proof = await self._served_inclusion(what)
             return proof if isinstance(proof, SettlementProof) else None
 
-        return await _poll(settled)
+        return await poll(settled)
 
     async def settle(self, held: Sequence[Preconfirmation]) -> list[SettlementProof | None]:
         """The verified settlement proof of each pre-confirmation, or None if it is not settled yet.
@@ -820,36 +819,12 @@ class Client:
 
     async def wait_fate(self, transaction: Transaction) -> Settled | Dead:
         """Waits, without limit, until the fate is known: up to two rounds after the expiry."""
-        if isinstance(transaction, Transaction) and transaction.expiry_ms == PLACEHOLDER_EXPIRY_MS:
-            raise Refusal("catching_up", "this is a wallet's placeholder: ask that wallet again")
 
         async def known() -> Settled | Dead | None:
             fate = await self.fate(transaction)
             return None if isinstance(fate, NotYetKnown) else fate
 
-        return await _poll(known)
-
-    async def _present_ms(self) -> int:
-        """The members' log time now, by which their epoch is learnt too. It waits without limit."""
-        newest = Newest(self._members)
-        while (present_ms := await newest.present_ms()) is None:
-            self._catch_up.suspect_a_change()
-            await asyncio.sleep(_POLL_S)
-        return present_ms
-
-    async def _sent_by(self, wallet: Salts, from_ms: int, until_ms: int) -> list[Transaction]:
-        """All that may be `wallet`'s in the log at `until_ms`, and that expires from `from_ms` on.
-
-        It waits, without limit, until the log has settled that far.
-        """
-
-        async def sent() -> list[Transaction] | None:
-            final = await self.final_round()
-            if not final or min(final.closed_ms, final.settled_log_time_ms) < until_ms:
-                return None
-            return await self._search.sent_by(wallet, from_ms, until_ms, final)
-
-        return await _poll(sent)
+        return await poll(known)
 
 
 def _expect_preconfirmation(held: object) -> None:
@@ -863,7 +838,7 @@ def _fate_if_absent(transaction: Transaction, final: FinalRound) -> Fate:
     return Dead(AbsenceProof(final, NO_SIGNATURE, transaction, b""))
 
 
-async def _poll(ask: Callable[[], Awaitable[T | None]]) -> T:
+async def poll(ask: Callable[[], Awaitable[T | None]]) -> T:
     """Asks until there is an answer, or a refusal that time will not cure."""
     while True:
         try:

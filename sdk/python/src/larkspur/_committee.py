@@ -67,8 +67,6 @@ class Committee:
     protocol: int | None = None
     """The version of the members' protocol. Only a first epoch's file may leave it out."""
     contract: Contract | None = None
-    file: bytes = field(default=b"", repr=False, compare=False)
-    """What it was parsed from."""
 
     @classmethod
     def load(cls, path: str | os.PathLike[str]) -> Self:
@@ -94,8 +92,7 @@ class Committee:
         require(_integer(version, 8) == (1 if protocol is None else 2), "version", known)
         _require(4 <= len(members) <= 100, "4 to 100 members")
         proven = tuple(_member(*entry) for entry in entries)
-        source = text.encode(errors="replace") if isinstance(text, str) else bytes(text)
-        committee = cls(*fields, ledger_key, ledger_url, proven, protocol, contract, source)
+        committee = cls(*fields, ledger_key, ledger_url, proven, protocol, contract)
         fits = protocol is not None and committee.parameters.max_payload_bytes <= 65_536
         _require(fits or not contract, "version 2 and payloads of at most 64 KiB, with a contract")
         _check_bounds(committee.parameters)

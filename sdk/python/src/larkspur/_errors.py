@@ -74,11 +74,3 @@ class SafetyViolation(LarkspurError):
     def __init__(self, message: str, *files: bytes) -> None:
         super().__init__(message)
         self.files = files
-
-
-class KeyReused(LarkspurError):
-    """A payment's key was first used with another payload or sender. Nothing was sent."""
-
-
-class DamagedWallet(LarkspurError):
-    """A saved transaction cannot be read, so nobody can tell whether its payment was made."""

@@ -52,27 +52,19 @@ class Newest:
 
     async def survey(self) -> int | None:
         """The highest certified height that f+1 members in sync show, one of them honest."""
-        await self._survey(_SURVEY_TIMEOUT_S)
-        return self.height or None
-
-    async def present_ms(self) -> int | None:
-        """The newest log time, or None unless f+1 members in sync have just answered."""
-        return self.log_time_ms if await self._survey(None) else None
-
-    async def _survey(self, timeout_s: float | None) -> bool:
         servers = [self._members.servers[member] for member in self._members.current()]
         asked = [asyncio.create_task(self._ask(server)) for server in servers]
         in_sync = 0
         try:
             with suppress(TimeoutError):
-                for answer in asyncio.as_completed(asked, timeout=timeout_s):
+                for answer in asyncio.as_completed(asked, timeout=_SURVEY_TIMEOUT_S):
                     in_sync += await answer
                     if in_sync > self._members.verifier.committee.max_faulty:
-                        return True
+                        break
         finally:
             for task in asked:
                 task.cancel()
-        return False
+        return self.height or None
 
     async def _ask(self, server: Server, on_shown: Callable[[int], None] | None = None) -> bool:
         """Whether the member showed a valid header, and said that it is in sync."""

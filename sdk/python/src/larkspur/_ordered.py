@@ -21,7 +21,7 @@ from ._errors import Refusal
 from ._members import Members
 from ._stream import Attempt
 from ._submit import IN_DOUBT, PERMANENT, Confirmed, Outcome, Refused, Unknown, pause_after_s
-from ._transaction import ID_BYTES, SenderKey, Transaction
+from ._transaction import ID_BYTES, Draft, RemoteKey, SenderKey, Transaction, draft
 
 _TICK_S = 0.02
 # What a member is still offered after refusals have halved the window. It doubles in one wait.
@@ -61,7 +61,7 @@ class OrderedStream:
     def __init__(
         self,
         members: Members,
-        key: SenderKey,
+        key: SenderKey | RemoteKey,
         lifetime_ms: int,
         admit: Callable[["OrderedStream", Transaction], Awaitable[None]],
         release: Callable[["OrderedStream"], None],
@@ -70,7 +70,7 @@ class OrderedStream:
         self._admit, self._release = admit, release
         self._loop = asyncio.get_running_loop()
         self._is_broken = False
-        self._last_signed: Transaction | None = None
+        self._last_signed: Draft | None = None
         self._last_signed_ms = 0
         self._last_sent: bytes | None = None
         # The head and those that have followed it to `_member`, and then the rest.
@@ -102,13 +102,33 @@ class OrderedStream:
         payload has no room for the id. With a lifetime under 2 s, a busy stream's transactions may
         expire up to a second later, so that they can be named.
         """
+        if isinstance(self._key, RemoteKey):
+            raise TypeError("with a RemoteKey, use `await stream.sign_async(payload)`")
+        return self._key._complete(self._next(payload))
+
+    def sign_async(self, payload: bytes) -> Awaitable[Transaction]:
+        """`sign`, for a `RemoteKey`. If one fails, send none of the later ones.
+
+        The transaction takes its place in the stream at once, so many can be signed together.
+        """
+        if isinstance(self._key, SenderKey):
+            (signed := self._loop.create_future()).set_result(self.sign(payload))
+            return signed
+        return self._key._complete(self._next(payload))
+
+    def _next(self, payload: bytes) -> Draft:
         committee, previous, after = self._members.verifier.committee, self._last_signed, None
         expiry_ms = self._next_expiry_ms(committee.parameters.max_lifetime_ms)
         if previous and len(payload) + ID_BYTES <= committee.parameters.max_payload_bytes:
             left_ms = previous.expiry_ms // 1000 * 1000 - self._last_signed_ms
             after = previous.id if left_ms >= self._lifetime_ms / 2 else None
-        self._last_signed = self._key.sign(
-            committee, payload, committee_only=True, after=after, expiry_ms=expiry_ms
+        self._last_signed = draft(
+            committee,
+            self._key.public,
+            payload,
+            committee_only=True,
+            after=after,
+            expiry_ms=expiry_ms,
         )
         return self._last_signed
 

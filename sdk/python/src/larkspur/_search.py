@@ -13,7 +13,6 @@ from ._epochs import Committees
 from ._errors import Invalid, Refusal, require
 from ._ledger import FinalRound, Inbox
 from ._rpc import Server, as_refusal
-from ._salts import Salts
 from ._transaction import Transaction
 from .v1 import common_pb2, ledger_pb2
 
@@ -30,16 +29,11 @@ _TIMEOUT_S = 30.0
 class _Subject:
     """The transactions that a search looks for."""
 
-    author: bytes | Salts
-    """A sender, or a wallet with any of its senders."""
+    sender: bytes
     expiries_ms: range
 
     def covers(self, transaction: Transaction) -> bool:
-        if transaction.expiry_ms not in self.expiries_ms:
-            return False
-        if isinstance(self.author, Salts):
-            return self.author.may_have_made(transaction)
-        return transaction.sender == self.author
+        return transaction.expiry_ms in self.expiries_ms and transaction.sender == self.sender
 
 
 @dataclass
@@ -54,14 +48,10 @@ class _Search:
     round: FinalRound | None = None
     """The last round whose forced transactions were read."""
     found: dict[bytes, Position] = field(default_factory=dict)
-    transactions: list[Transaction] = field(default_factory=list)
 
     def add(self, position: Position, transaction: Transaction) -> None:
         # An earlier call may have read its forced slot, which an earlier position makes void.
         self.found[transaction.id] = min(self.found.get(transaction.id, position), position)
-        # A fate needs only positions.
-        if isinstance(self.subject.author, Salts):
-            self.transactions.append(transaction)
 
 
 @dataclass
@@ -91,13 +81,6 @@ class LogSearch:
         subject = _Subject(sought.sender, range(from_ms, from_ms + _INTERVAL_MS))
         return (await self._search(subject, sought.expiry_ms, final)).found.get(sought.id)
 
-    async def sent_by(
-        self, wallet: Salts, from_ms: int, until_ms: int, final: FinalRound
-    ) -> list[Transaction]:
-        """`final` is verified, and has settled past `until_ms`."""
-        subject = _Subject(wallet, range(from_ms, 1 << 64))
-        return list((await self._search(subject, until_ms, final)).transactions)
-
     async def _search(self, subject: _Subject, until_ms: int, final: FinalRound) -> _Search:
         search = self._search_for(subject)
         async with search.turn:
@@ -120,7 +103,7 @@ class LogSearch:
         except (Invalid, Refusal) as error:
             # A liar may have led it to a height that the true server has pruned.
             if isinstance(error, Invalid) or (error.code == "pruned" and not search.is_proved):
-                search.last, search.round, search.found, search.transactions = None, None, {}, []
+                search.last, search.round, search.found = None, None, {}
             raise
         await self._read_rounds(search, until_ms, last.first.round)
 

@@ -4,19 +4,20 @@ import os
 import secrets
 import struct
 import time
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
-from typing import Any, Self
+from typing import Any, Self, TypedDict, Unpack
 
 from nacl.bindings import crypto_sign, crypto_sign_seed_keypair
 
 from ._committee import Committee
 from ._crypto import require_ed25519, tagged, tagged_hash
-from ._encoding import VERSION, Reader, decode
-from ._errors import require
+from ._encoding import U64_MAX, VERSION, Reader, decode
+from ._errors import Invalid, require
 
 # version, flags, network, expiry_ms, sender, salt, and the payload's length
 _FRONT = struct.Struct(">BB8sQ32sQI")
-_LEDGER_ONLY, _COMMITTEE_ONLY, _ORDERED = 1, 2, 6
+LEDGER_ONLY, _COMMITTEE_ONLY, _ORDERED = 1, 2, 6
 ID_BYTES = 40
 _DEFAULT_LIFETIME_MS = 60_000
 
@@ -65,7 +66,7 @@ class Transaction:
     @property
     def ledger_only(self) -> bool:
         """The committee never takes it, so its forced position is exact at once."""
-        return self.flags == _LEDGER_ONLY
+        return self.flags == LEDGER_ONLY
 
     @property
     def committee_only(self) -> bool:
@@ -80,7 +81,7 @@ class Transaction:
 
     def check_slot(self, *, forced: bool) -> None:
         """Requires that its flags allow it in a slot that is forced, or in one that is not."""
-        barred = _COMMITTEE_ONLY if forced else _LEDGER_ONLY
+        barred = _COMMITTEE_ONLY if forced else LEDGER_ONLY
         require(not self.flags & barred, "malformed", "its flags do not allow it in that slot")
 
     @property
@@ -99,10 +100,87 @@ class Transaction:
         object.__setattr__(self, "well_signed", True)
 
 
+class SignOptions(TypedDict, total=False):
+    """How to sign a payload. By default it has a random salt, and a minute to live."""
+
+    # Gains a forced position that is exact at once, and a proof of absence that needs no member;
+    # there is no gain to measure. Off because the transaction then gets no pre-confirmation. Turn
+    # it on for an exit that must work while the committee is silent (journal 080).
+    ledger_only: bool
+    # Makes the expiry a deadline: without it, a deposit that lived 1 s was executed 13.8 s late
+    # with rounds of 15 s. Off because the transaction then cannot be forced past a committee that
+    # censors it. Turn it on for quotes and whatever else is harmful when late (journal 149).
+    committee_only: bool
+    after: bytes | None
+    """The id of a transaction that must get its position first.
+
+    This one is then committee-only, and the other's expiry, rounded down to a second, is a deadline
+    for it too.
+    """
+    expiry_ms: int | None
+    salt: int | None
+
+
+class Draft:
+    """A transaction without its signature, which its id does not cover."""
+
+    __slots__ = ("_body", "_fields", "_payload", "expiry_ms", "id")
+
+    def __init__(self, fields: tuple[int, bytes, int, bytes, int], after: bytes, payload: bytes):
+        """`fields` are the flags, the network, the expiry, the sender and the salt."""
+        self._fields, self._payload, self.expiry_ms = fields, payload, fields[2]
+        self._body = _FRONT.pack(VERSION, *fields, len(after) + len(payload)) + after + payload
+        self.id = self.expiry_ms.to_bytes(8) + tagged_hash(b"id", self._body)
+
+    @property
+    def message(self) -> bytes:
+        """What the sender signs."""
+        return tagged(b"tx", self.id[8:])
+
+    def signed(self, signature: bytes) -> Transaction:
+        """The signature must be known to be good."""
+        return _well_signed(self.id, *self._fields, self._payload, self._body + signature)
+
+
+def draft(
+    committee: Committee,
+    sender: bytes,
+    payload: bytes,
+    *,
+    ledger_only: bool = False,
+    committee_only: bool = False,
+    after: bytes | None = None,
+    expiry_ms: int | None = None,
+    salt: int | None = None,
+) -> Draft:
+    if ledger_only and (committee_only or after is not None):
+        raise ValueError("a transaction cannot be both ledger-only and committee-only or ordered")
+    if not isinstance(payload, bytes | bytearray | memoryview):
+        raise TypeError(f"a payload must be bytes, and not {type(payload).__name__}")
+    flags = LEDGER_ONLY if ledger_only else _COMMITTEE_ONLY if committee_only else 0
+    if after is not None:
+        if len(after) != ID_BYTES:
+            raise ValueError("after must be a transaction's id, which has 40 bytes")
+        flags = _ORDERED
+    # A copy, unless it is `bytes`, as the caller may reuse its buffer.
+    payload, after = bytes(payload), after or b""
+    _require_fit(committee, len(after) + len(payload))
+    if expiry_ms is None:
+        expiry_ms = time.time_ns() // 1_000_000 + default_lifetime_ms(committee)
+    salt = int.from_bytes(os.urandom(8)) if salt is None else salt
+    if not (isinstance(expiry_ms, int) and isinstance(salt, int)):
+        raise TypeError("expiry_ms and salt must each be an int")
+    if not (0 <= expiry_ms <= U64_MAX and 0 <= salt <= U64_MAX):
+        raise ValueError("expiry_ms and salt must each be from 0 to 2**64 - 1")
+    return Draft((flags, committee.network, expiry_ms, sender, salt), after, payload)
+
+
 class SenderKey:
     """An Ed25519 key that signs transactions. Keep `seed` secret."""
 
     def __init__(self, seed: bytes) -> None:
+        if not isinstance(seed, bytes):
+            raise TypeError(f"a seed must be bytes, and not {type(seed).__name__}")
         if len(seed) != 32:
             raise ValueError("a seed has 32 bytes")
         self.seed = seed
@@ -114,51 +192,40 @@ class SenderKey:
         return cls(secrets.token_bytes(32))
 
     def sign(
-        self,
-        committee: Committee,
-        payload: bytes,
-        *,
-        # Gains a forced position that is exact at once, and a proof of absence that needs no
-        # member; there is no gain to measure. Off because the transaction then gets no
-        # pre-confirmation. Turn it on for an exit that must work while the committee is silent
-        # (journal 080).
-        ledger_only: bool = False,
-        # Makes the expiry a deadline: without it, a deposit that lived 1 s was executed 13.8 s late
-        # with rounds of 15 s. Off because the transaction then cannot be forced past a committee
-        # that censors it. Turn it on for quotes and whatever else is harmful when late (journal
-        # 149).
-        committee_only: bool = False,
-        after: bytes | None = None,
-        expiry_ms: int | None = None,
-        salt: int | None = None,
+        self, committee: Committee, payload: bytes, **options: Unpack[SignOptions]
     ) -> Transaction:
-        """Makes a new transaction, by default with a random salt and a minute to live.
+        """Signing a payload twice makes two transactions. To retry, send the first one again."""
+        return self._complete(draft(committee, self.public, payload, **options))
 
-        Signing a payload twice makes two transactions. To retry, send the first one again.
+    def _complete(self, unsigned: Draft) -> Transaction:
+        return unsigned.signed(crypto_sign(unsigned.message, self._secret)[:64])
 
-        `after` is the id of a transaction that must get its position first. This one is then
-        committee-only, and the other's expiry, rounded down to a second, is a deadline for it too.
-        """
-        if ledger_only and (committee_only or after is not None):
-            raise ValueError(
-                "a transaction cannot be both ledger-only and committee-only or ordered"
-            )
-        flags = _LEDGER_ONLY if ledger_only else _COMMITTEE_ONLY if committee_only else 0
-        # A copy, unless it is `bytes`, as the caller may reuse its buffer.
-        data = payload = b"" + payload
-        if after is not None:
-            if len(after) != ID_BYTES:
-                raise ValueError("after must be a transaction's id, which has 40 bytes")
-            flags, data = _ORDERED, after + payload
-        _require_fit(committee, len(data))
-        if expiry_ms is None:
-            expiry_ms = time.time_ns() // 1_000_000 + default_lifetime_ms(committee)
-        salt = int.from_bytes(os.urandom(8)) if salt is None else salt
-        fields = (flags, committee.network, expiry_ms, self.public, salt)
-        body = _FRONT.pack(VERSION, *fields, len(data)) + data
-        hash_ = tagged_hash(b"id", body)
-        signature = crypto_sign(tagged(b"tx", hash_), self._secret)[:64]
-        return _well_signed(expiry_ms.to_bytes(8) + hash_, *fields, payload, body + signature)
+
+class RemoteKey:
+    """A sender's key in a KMS or an HSM.
+
+    `sign` gets a message of 47 bytes, and must sign those very bytes with Ed25519. Its signatures
+    are verified, and its errors are passed on. It need not be deterministic, as no id covers a
+    signature.
+    """
+
+    def __init__(self, public: bytes, sign: Callable[[bytes], Awaitable[bytes]]) -> None:
+        if not (isinstance(public, bytes) and len(public) == 32 and callable(sign)):
+            raise TypeError("a RemoteKey needs the 32 raw bytes of its public key, and a function")
+        self.public, self._sign = public, sign
+
+    async def sign(
+        self, committee: Committee, payload: bytes, **options: Unpack[SignOptions]
+    ) -> Transaction:
+        """As `SenderKey.sign`."""
+        return await self._complete(draft(committee, self.public, payload, **options))
+
+    async def _complete(self, unsigned: Draft) -> Transaction:
+        signature = bytes(memoryview(await self._sign(unsigned.message)))
+        if len(signature) != 64:
+            raise Invalid("bad_signature", "the remote key's signature does not have 64 bytes")
+        require_ed25519(self.public, unsigned.message, signature, "remote key")
+        return unsigned.signed(signature)
 
 
 def default_lifetime_ms(committee: Committee) -> int:

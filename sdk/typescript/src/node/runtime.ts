@@ -3,7 +3,6 @@
 import type { OpenStream } from "../transport.js";
 import { GrpcSubmitter } from "./stream.js";
 
-export { openDirectory } from "./identity.js";
 export { runnerFor } from "./pool.js";
 export { request, requestAndClose } from "./request.js";
 

@@ -32,8 +32,6 @@ export class Committee implements CommitteeFile {
   readonly quorum: number;
   /** What people compare, to know that they hold the same committee. */
   readonly fingerprint: Hex;
-  /** @internal What it was parsed from. */
-  readonly text: string;
   readonly #keys: BlsKey[];
   readonly #goodCertificates = new Set<string>();
 
@@ -50,7 +48,7 @@ export class Committee implements CommitteeFile {
       const fits = file.protocol !== undefined && file.parameters.maxPayloadBytes <= 65_536;
       ensure(fits, "bad_committee", "a contract needs version 2, and payloads of at most 64 KiB");
     }
-    return new Committee(file, possessedKeys(file.members), text);
+    return new Committee(file, possessedKeys(file.members));
   }
 
   /** @internal A worker thread's copy of a committee that its parent has checked. */
@@ -61,9 +59,8 @@ export class Committee implements CommitteeFile {
     );
   }
 
-  private constructor(file: CommitteeFile, keys: BlsKey[], text = "") {
+  private constructor(file: CommitteeFile, keys: BlsKey[]) {
     this.#keys = keys;
-    this.text = text;
     this.network = file.network;
     this.epoch = file.epoch;
     this.protocol = file.protocol;

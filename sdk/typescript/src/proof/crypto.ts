@@ -9,6 +9,8 @@ import type { Hex } from "./codec.js";
 type Kind =
   | "id"
   | "tx"
+  | "order"
+  | "order-checksum"
   | "header"
   | "signatures"
   | "signatures/v3"

@@ -85,7 +85,7 @@ function magicOf(proof: Uint8Array): string {
 }
 
 /** Whole bytes are compared, so no payload can read one way here and another way elsewhere. */
-export function hasPayload(transaction: Transaction, payload: Uint8Array | string): boolean {
+function hasPayload(transaction: Transaction, payload: Uint8Array | string): boolean {
   return equalBytes(
     transaction.payload,
     typeof payload === "string" ? utf8ToBytes(payload) : payload,

@@ -1,27 +1,28 @@
-use larkspur_client::proof::{Committee, Preconfirmation, SecretKey, codec::Codec};
-use larkspur_client::{Client, ExpectedPayment, Key, Options, Payment, Wallet};
+use larkspur_client::proof::{Committee, SecretKey, codec::Codec};
+use larkspur_client::{Client, Key, Options, Order, Payment, Wallet};
+use std::{error::Error, fs, io::Write, sync::Arc, time::UNIX_EPOCH};
 
 #[tokio::main]
-async fn main() -> Result<(), Box<dyn std::error::Error>> {
-    let committee = Committee::from_json(&std::fs::read_to_string("larkspur-dev/committee.json")?)?;
-    let client = Client::new(committee.into(), Options::default())?;
-    let customer = SecretKey::from_seed(&[7; 32]); // Use 32 secret random bytes.
-    let order = ExpectedPayment { sender: Some(customer.public()), payload: b"pay 5, order 17" };
+async fn main() -> Result<(), Box<dyn Error>> {
+    let committee = Arc::new(Committee::from_json(&fs::read_to_string("larkspur-dev/committee.json")?)?);
+    let key = SecretKey::from_seed(&[7; 32]); // Use 32 secret random bytes.
 
-    // The customer. However often this runs, and wherever it crashes, it pays once.
-    let wallet = Wallet::open(client.clone(), customer, "wallet")?;
-    let paid = match wallet.pay("order 17", order.payload).await? {
-        Payment::Paid(paid) => paid,
-        other => return Err(format!("{other:?}: run this again").into()),
-    };
+    // When the debt arises, save its order. One that is there already stays. The file stands for your database.
+    if let Ok(mut file) = fs::File::create_new("order-17.lkor") {
+        let deadline_ms = UNIX_EPOCH.elapsed()?.as_millis() as u64 + 120_000;
+        let new = Order::new(committee.network(), key.public(), "order 17", deadline_ms, "pay 5, order 17");
+        file.write_all(&Order { tries: 24, ..new }.to_bytes()).and_then(|()| file.sync_all())?;
+    }
 
-    // The merchant, who is handed the two files. The check needs no network.
-    let sale = order.verify(&client.committees(), &paid.proof, Some(paid.transaction.bytes()))?;
-    println!("confirmed at {}", sale.position);
-    let settled = match Preconfirmation::from_bytes(sale.proof) {
-        Ok(promise) => client.wait_honoured(&promise).await?,
-        Err(_) => client.wait_settled(Key::Id(*sale.transaction.id())).await?,
+    // A server pays only what it has read back. However many run, and wherever they crash, it is paid once.
+    let server = async || -> Result<(), Box<dyn Error>> {
+        let client = Client::new(committee.clone(), Options::default())?;
+        let order = Order::from_bytes(fs::read("order-17.lkor")?)?;
+        let payment = Wallet::new(client.clone(), key.clone()).pay(&order).await?;
+        let Payment::Paid(paid) = payment else { return Err(format!("not paid yet: {payment:?}").into()) };
+        println!("confirmed at {}", paid.position);
+        println!("settled at {}", client.wait_settled(Key::Id(*paid.transaction.id())).await?.position());
+        Ok(())
     };
-    println!("settled at {}", settled.position());
-    Ok(())
+    tokio::try_join!(server(), server()).map(drop)
 }

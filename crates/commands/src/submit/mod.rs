@@ -1,3 +1,5 @@
+mod lines;
+
 use std::time::Duration;
 
 use anyhow::anyhow;
@@ -21,6 +23,8 @@ pub struct Args {
     transaction: TransactionArgs,
     #[command(flatten)]
     out: OutArgs,
+    #[command(flatten)]
+    lines: lines::Args,
     /// Send nothing, and write the signed transaction instead: for --again, or for the HTTP API
     // Gains signed bytes to send later or by other means; there is no gain to measure. Off because
     // nothing is then submitted. Use it to sign offline, or to try the HTTP API (journal 044).
@@ -62,6 +66,7 @@ pub async fn run(args: Args, output: Output) -> Result {
         deadline: Duration::from_secs(args.timeout.into()),
         certificate: args.certificate,
         token: args.token.filter(|text| !text.trim().is_empty()).map(Token::new),
+        max_in_flight: 10_000,
         ..Options::default()
     };
     let client = user::connect(&args.committee, options)?;
@@ -78,6 +83,9 @@ pub async fn run(args: Args, output: Output) -> Result {
         None if args.committee_only => Via::Committee,
         None => Via::Either,
     };
+    if let Some(paths) = args.lines.given() {
+        return lines::submit(&client, paths, &args.transaction, (via, route), output).await;
+    }
     if args.sign_only {
         return save_unsent(
             &args.transaction.transaction(&client, via, output).await?,

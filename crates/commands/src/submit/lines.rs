@@ -1,0 +1,131 @@
+//! `submit --lines`: a transaction for each line of a file.
+
+use std::{
+    fs, io,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, anyhow};
+use larkspur_client::{Client, Outcome, Route, Submission};
+use larkspur_proof::{Preconfirmation, Transaction, Via, codec::Codec};
+use larkspur_store::small_file::{self, Writing};
+use rayon::prelude::*;
+use serde_json::json;
+
+use crate::{
+    common::{Advise, Exit, Failure, Output, Result},
+    user::{self, TransactionArgs},
+};
+
+/// All are signed before any is sent, so they must be confirmed within one lifetime.
+const MAX_LINES: usize = 100_000;
+/// In the directory, it has every signed transaction.
+const SAVED: &str = "transactions";
+/// The lines' 64 MiB, and their envelopes.
+const MAX_SAVED_MIB: u64 = 80;
+
+#[derive(clap::Args)]
+#[group(id = "many")]
+pub struct Args {
+    /// Submit each line of this text file as a payload, without its line ending. Empty lines are skipped
+    #[arg(long, value_name = "FILE", requires = "dir")]
+    #[arg(conflicts_with_all = ["payload", "file", "raw", "again", "after", "out", "overwrite", "sign_only"])]
+    lines: Option<PathBuf>,
+    /// With --lines: where line N's pre-confirmation goes, as N.lkpc. The signed transactions are saved
+    /// there first, so running it again with this directory sends the same ones
+    #[arg(long, value_name = "DIRECTORY", requires = "lines")]
+    dir: Option<PathBuf>,
+}
+
+impl Args {
+    pub fn given(&self) -> Option<(&Path, &Path)> {
+        self.lines.as_deref().zip(self.dir.as_deref())
+    }
+}
+
+pub async fn submit(
+    client: &Client,
+    (file, dir): (&Path, &Path),
+    signing: &TransactionArgs,
+    (via, route): (Via, Route),
+    output: Output,
+) -> Result {
+    let (numbers, payloads): (Vec<_>, Vec<_>) = user::read_lines(file)?.into_iter().unzip();
+    if !(1..=MAX_LINES).contains(&payloads.len()) {
+        return Err(anyhow!("{} has {} payloads", file.display(), payloads.len()))
+            .advise(format!("give 1 to {MAX_LINES} at a time"));
+    }
+    let transactions = saved(dir, signing.sign_all(client, &payloads, via).await?, signing)?;
+    let outcomes = outcomes(client, &transactions, route).await;
+    let keep = |((transaction, outcome), line): ((&Transaction, &Outcome), &usize)| {
+        let path = dir.join(format!("{line}.lkpc"));
+        match outcome {
+            Outcome::Confirmed(proof) => {
+                let whole =
+                    Preconfirmation { transaction: Some(transaction.clone()), ..proof.clone() };
+                user::write_unless_taken(&path, &whole.to_bytes(), &proof.id.0).map(|()| path)
+            }
+            _ => user::write_transaction(&path, transaction),
+        }
+    };
+    let files = transactions.par_iter().zip(&outcomes).zip(&numbers).map(keep);
+    let (files, mut open) = (files.collect::<anyhow::Result<Vec<_>>>()?, 0);
+    for (((transaction, outcome), line), file) in
+        transactions.iter().zip(outcomes).zip(numbers).zip(files)
+    {
+        let (name, field, detail) = match outcome {
+            Outcome::Confirmed(proof) => ("confirmed", "position", proof.position().to_string()),
+            Outcome::Refused(refusal) => ("refused", "refusal", refusal.to_string()),
+            Outcome::Unknown { .. } => ("unknown", "why", "no confirmation came in time".into()),
+        };
+        open += usize::from(name != "confirmed");
+        let (id, file) = (transaction.id(), file.to_string_lossy());
+        let json = json!({ "line": line, "outcome": name, field: detail, "id": id, "file": file });
+        output.print(&json, format_args!("line {line}: {name}: {detail}"))?;
+    }
+    if open == 0 {
+        return Ok(());
+    }
+    Err(Failure::new(Exit::Unknown, anyhow!("not confirmed: {open} of {}", transactions.len())).advise(
+        "run this again with the same --dir. Sign line N anew only once `larkspur fate N.lktx --wait` says dead",
+    ))
+}
+
+/// The transactions that the directory has for these lines. If it has none yet, those become `new`.
+fn saved(dir: &Path, new: Vec<Transaction>, signing: &TransactionArgs) -> Result<Vec<Transaction>> {
+    let path = dir.join(SAVED);
+    let written = fs::create_dir_all(dir)
+        .and_then(|()| small_file::write(&path, &new.to_bytes(), Writing::NEW))
+        .or_else(|it| if it.kind() == io::ErrorKind::AlreadyExists { Ok(()) } else { Err(it) })
+        // An earlier run may have crashed before it had synced the names.
+        .and_then(|()| [&path, dir].into_iter().try_for_each(larkspur_store::durable::sync_name))
+        .and_then(|()| small_file::read_at_most(&path, MAX_SAVED_MIB));
+    let bytes =
+        written.with_context(|| format!("nothing was sent: cannot use {}", path.display()))?;
+    let is_same = |(old, new): (&Transaction, &Transaction)| {
+        let kind = |it: &Transaction| (it.network(), it.is_committee_only());
+        (kind(old), old.payload()) == (kind(new), new.payload())
+            && (!signing.has_key() || old.sender() == new.sender())
+    };
+    (Vec::<Transaction>::from_bytes(bytes).ok())
+        .filter(|old| old.len() == new.len() && old.iter().zip(&new).all(is_same))
+        .with_context(|| format!("{} is damaged, or is of other lines or another key", path.display()))
+        .advise("nothing was sent. A new --dir would submit every line anew, also those that were confirmed")
+}
+
+async fn outcomes(client: &Client, transactions: &[Transaction], route: Route) -> Vec<Outcome> {
+    let mut outcomes = vec![Outcome::Unknown { last_refusal: None }; transactions.len()];
+    let (submitter, mut answers) = client.bulk();
+    let submission = |(transaction, token)| Submission { transaction, token, route };
+    client.ready().await;
+    let sending = async move {
+        submitter.submit(transactions.iter().cloned().zip(0..).map(submission).collect()).await;
+    };
+    let reading = async {
+        while let Some(some) = answers.next().await {
+            some.into_iter().for_each(|it| outcomes[it.token as usize] = it.outcome);
+        }
+    };
+    tokio::join!(sending, reading);
+    outcomes
+}
