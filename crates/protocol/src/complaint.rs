@@ -3,17 +3,15 @@
 
 use bytes::Bytes;
 use larkspur_chain::View;
-use larkspur_proof::{Committee, Error, MemberSet, codec::Codec};
-
-/// `objects_to_plan` is sent as this bit of `suspected`. It is no member's, so 0.2.0 ignores it.
-const OBJECTION_BIT: u128 = 1 << 127;
-const _: () = assert!(Committee::MAX_SIZE <= 127);
+use larkspur_proof::{Error, MemberSet, codec::Codec};
 
 /// All that one member has to complain of. Each replaces the one before, so progress withdraws it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Complaint {
     /// The view whose leader has missed the deadline, if it has.
     pub failed: Option<View>,
+    /// The view whose leader it asks to hand over (T10).
+    pub slow: Option<View>,
     /// The members that cannot lead any view at present. It may include the sender.
     pub down: MemberSet,
     /// The members that are silent, or whose answers to a ping are overdue (T9).
@@ -23,24 +21,30 @@ pub struct Complaint {
     pub abstains_through: Option<View>,
     /// Whether the sender knows of a plan, and has not found its committee ready (N14).
     pub objects_to_plan: bool,
+    /// How late the sender is woken on average, if it is short of CPU (E8), and otherwise 0.
+    pub late_ms: u8,
 }
 
 impl Codec for Complaint {
     fn write(&self, out: &mut Vec<u8>) {
         self.failed.write(out);
+        self.slow.write(out);
         self.down.write(out);
-        (self.suspected.0 | if self.objects_to_plan { OBJECTION_BIT } else { 0 }).write(out);
+        self.suspected.write(out);
         self.abstains_through.write(out);
+        self.objects_to_plan.write(out);
+        self.late_ms.write(out);
     }
 
     fn read(input: &mut Bytes) -> Result<Self, Error> {
-        let (failed, down, bits) = (Codec::read(input)?, Codec::read(input)?, u128::read(input)?);
         Ok(Self {
-            failed,
-            down,
-            suspected: MemberSet(bits & !OBJECTION_BIT),
+            failed: Codec::read(input)?,
+            slow: Codec::read(input)?,
+            down: Codec::read(input)?,
+            suspected: Codec::read(input)?,
             abstains_through: Codec::read(input)?,
-            objects_to_plan: bits & OBJECTION_BIT != 0,
+            objects_to_plan: Codec::read(input)?,
+            late_ms: Codec::read(input)?,
         })
     }
 }

@@ -260,12 +260,3 @@ fn known_issue_a_byzantine_member_and_one_that_cannot_check_a_plan_depose_honest
     world.submit(members(), &plan(3_600_000));
     world.wait_and_then_repair();
 }
-
-/// 0.2.0 reads a complaint as its first four fields, and asks `suspected` only about members.
-#[test]
-fn an_objection_is_a_complaint_of_nothing_to_0_2_0() {
-    let bytes = Complaint { objects_to_plan: true, ..Complaint::default() }.to_bytes();
-    let none = None::<View>.to_bytes();
-    let (down, suspected) = (MemberSet(0).to_bytes(), MemberSet(1 << 127).to_bytes());
-    assert_eq!(bytes, [&none[..], &down, &suspected, &none].concat());
-}

@@ -73,7 +73,7 @@ impl Mempool {
         if self.queueing.on_links_ms(now_ms) > QUEUE_MS {
             self.selector.on_full_links(now_ms);
         }
-        let quiet = cx.peers.unheard_for(cx.pace.stretch(cx.tuning.silence_ms / 3), now_ms);
+        let quiet = cx.peers.unheard_for(cx.pace.extend(cx.tuning.silence_ms / 3), now_ms);
         for (id, lane) in cx.committee.ids().zip(&mut self.pool.lanes) {
             lane.is_quiet = quiet.contains(id);
         }

@@ -61,6 +61,14 @@ impl Mempool {
         }
     }
 
+    /// Slow leaders (T10): since when a quorum has acknowledged this member's first bundle after
+    /// `proposed`. Only one that it has sent since it started counts, as all were sent that.
+    pub fn unproposed_since_ms(&self, me: MemberId, proposed: &ChainState) -> Option<u64> {
+        let tallies =
+            self.pool.lanes[me.index()].availability.next_tallies(proposed.cursors[me.index()]);
+        tallies.filter(|it| it.acknowledged.contains(me)).filter_map(|it| it.acknowledged_ms).min()
+    }
+
     /// Since when a leader has owed a commit after `committed`: of a due bundle (L5), or of a round.
     pub fn due_since_ms(&self, me: MemberId, committed: &ChainState) -> Option<u64> {
         let lanes = (0..).map(MemberId).zip(&self.pool.lanes).zip(&committed.cursors);

@@ -43,6 +43,7 @@ impl Complaints {
 
     /// Counts this member's own complaint, and returns it if it has changed or is due again.
     /// A new suspicion of the `leader` does not wait, as clients wait for a quorum's (T9).
+    /// Nor does a request for a handover (T10), of which there is one in a view.
     pub fn publish(
         &mut self,
         clock: &Clock,
@@ -52,6 +53,7 @@ impl Complaints {
         self.on_complaint(self.me, own, clock.now_ms);
         let (sent, sent_ms) = self.sent;
         let is_urgent = own.suspected.contains(leader) && !sent.suspected.contains(leader);
+        let is_urgent = is_urgent || own.slow > sent.slow;
         let wait_ms = match (is_urgent, own == sent) {
             (true, _) => 0,
             (false, false) => LEAST_INTERVAL_MS,
@@ -71,6 +73,12 @@ impl Complaints {
             .filter(|(_, (it, at_ms))| self.is_believed(*at_ms, now_ms) && wanted(it))
             .map(|it| it.0)
             .collect()
+    }
+
+    /// Each member's complaint, or an empty one if none is believed.
+    pub fn all(&self, now_ms: u64) -> impl Iterator<Item = Complaint> {
+        let believed = move |&(it, at_ms)| self.is_believed(at_ms, now_ms).then_some(it);
+        self.newest.iter().map(believed).map(Option::unwrap_or_default)
     }
 
     /// The members that have listed `member` as down in a complaint that could have been believed

@@ -213,6 +213,20 @@ impl Behavior for TrickleCertificates {
     }
 }
 
+/// Holds back each proposal, but keeps up their rate, so that no work misses the deadline.
+pub struct LateProposals;
+
+impl Behavior for LateProposals {
+    fn on_send(&mut self, context: &mut Context, to: MemberId, sent: Message) -> Option<Message> {
+        const LATE_MS: u64 = 200;
+        if !matches!(sent, Message::Proposal(..)) {
+            return Some(sent);
+        }
+        context.send_after(LATE_MS, to, sent);
+        None
+    }
+}
+
 pub struct MuteLeader;
 
 impl Behavior for MuteLeader {

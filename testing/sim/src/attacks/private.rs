@@ -1,6 +1,6 @@
 //! Attacks on optimistic proposals (L8): bundles that only a leader has, and false sources for them.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, iter, sync::Arc};
 
 use larkspur_proof::{MemberId, MemberSet};
 use larkspur_protocol::{Ballot, Bundle, Cursor, Event, Message, Status, View};
@@ -20,13 +20,34 @@ pub struct PrivateBundles {
     bytes: usize,
     /// The time between two bundles for one leader. A new view gets one at once.
     interval_ms: u64,
+    /// How many bundles it sends at a time.
+    run: usize,
+    /// Whether the attackers and f/3 more honest members get them too.
+    is_spread: bool,
     sent: Option<(View, u64)>,
     unproposed: BTreeMap<Cursor, Arc<Bundle>>,
 }
 
 impl PrivateBundles {
     pub fn new(bytes: usize, interval_ms: u64) -> Self {
-        Self { bytes, interval_ms, sent: None, unproposed: BTreeMap::new() }
+        Self {
+            bytes,
+            interval_ms,
+            run: 1,
+            is_spread: false,
+            sent: None,
+            unproposed: BTreeMap::new(),
+        }
+    }
+
+    /// Runs of bundles that are each small enough for a lane's advance.
+    pub fn in_runs() -> Self {
+        Self { run: 8, ..Self::new(47_000, 1_500) }
+    }
+
+    /// The same, with just enough honest holders to be spread if the attackers vouch for them.
+    pub fn spread() -> Self {
+        Self { is_spread: true, ..Self::in_runs() }
     }
 }
 
@@ -43,9 +64,9 @@ impl Behavior for PrivateBundles {
         !matches!(event, Event::Submit(_))
     }
 
-    /// Its own blocks are empty.
+    /// Its own blocks are empty, but for bundles that it has to vouch for.
     fn censored(&self, context: &Context) -> MemberSet {
-        context.committee.ids().collect()
+        if self.is_spread { context.honest } else { context.committee.ids().collect() }
     }
 
     fn on_tick(&mut self, context: &mut Context, status: Status) {
@@ -58,10 +79,19 @@ impl Behavior for PrivateBundles {
             let leader = context.leader(status.view.plus(ahead));
             if context.honest.contains(leader) {
                 // A later leader's bundle must still continue the lane after an earlier one's (L2).
-                let cursor = context.new_incarnation(ahead);
-                let bundle = context.bundle(cursor, self.bytes);
-                self.unproposed.insert(cursor, bundle.clone());
-                context.messages.push((leader, Message::Bundle(bundle)));
+                let first = context.new_incarnation(ahead);
+                let others = context.honest.iter().filter(|&it| it != leader);
+                let count = if self.is_spread { context.committee.max_faulty() / 3 } else { 0 };
+                let holders = MemberSet::from_iter(others.take(count).chain([leader]));
+                for cursor in iter::successors(Some(first), |it| Some(it.next())).take(self.run) {
+                    let bundle = context.bundle(cursor, self.bytes);
+                    self.unproposed.insert(cursor, bundle.clone());
+                    let vouchers =
+                        if self.is_spread { context.attackers() } else { MemberSet::default() };
+                    let me = context.me;
+                    let to = holders.iter().chain(vouchers.iter().filter(|&it| it != me));
+                    context.messages.extend(to.map(|to| (to, Message::Bundle(bundle.clone()))));
+                }
             }
         }
         while self.unproposed.len() > KEPT_BUNDLES {

@@ -58,7 +58,11 @@ impl Behavior for BlameLeaders {
 
     fn on_tick(&mut self, context: &mut Context, status: Status) {
         let failed = context.honest.contains(status.leader).then_some(status.view);
-        context.broadcast(&Message::Complaint(Complaint { failed, ..Complaint::default() }));
+        context.broadcast(&Message::Complaint(Complaint {
+            failed,
+            slow: failed,
+            ..Complaint::default()
+        }));
     }
 }
 
@@ -93,10 +97,12 @@ impl Behavior for FalseComplaints {
         let failed = context.honest.contains(status.leader).then_some(status.view);
         let complaint = Complaint {
             failed,
+            slow: failed,
             down: context.honest,
             suspected: context.honest,
             abstains_through: failed,
             objects_to_plan: true,
+            late_ms: u8::MAX,
         };
         context.broadcast(&Message::Complaint(complaint));
     }
