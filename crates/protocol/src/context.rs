@@ -98,8 +98,7 @@ impl Context {
         self.full_block() != Load::BASE_BLOCK
     }
 
-    /// Optimistic proposals (L8): the most that a leader may have to serve to every voter. At its least,
-    /// twenty copies take 170 ms on a link of 1 Gbit/s, which the deadline allows for.
+    /// Optimistic proposals (L8): the most that Byzantine lanes can make a leader serve to every voter.
     pub fn optimistic_bytes(&self) -> usize {
         self.full_block().bytes / 2
     }

@@ -13,7 +13,6 @@ fn measure(flags: &str) -> Figures {
 
 /// On 31 machines this confirmed half of the load, while they were three quarters idle (journal 2420).
 #[test]
-#[should_panic(expected = "the sick leader kept its term")]
 fn with_f_members_down_a_sick_leader_hands_over_within_a_second() {
     let Figures { views, clients, .. } = measure("--down 1 --sick-leader --ms 5000");
     assert!(views.first().is_some_and(|it| it.1 < 1_000), "the sick leader kept its term");

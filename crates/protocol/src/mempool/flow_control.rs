@@ -7,7 +7,6 @@ use larkspur_safety::Safety;
 use super::{
     Mempool,
     acknowledging::{LEAST_REPEAT_MS, REPEAT_ROUND_TRIPS},
-    window::QUEUE_MS,
 };
 use crate::{admission::cost, context::Context, limits::UNCERTIFIED_BLOCKS};
 
@@ -70,9 +69,6 @@ impl Mempool {
         self.lateness.review(cx, &self.pool.lanes);
         self.queueing.on_reported(cx.me, queue_ms, now_ms);
         let working = cx.committee.ids().filter(|&member| cx.is_working(member)).collect();
-        if self.queueing.on_links_ms(now_ms) > QUEUE_MS {
-            self.selector.on_full_links(now_ms);
-        }
         let quiet = cx.peers.unheard_for(cx.pace.extend(cx.tuning.silence_ms / 3), now_ms);
         for (id, lane) in cx.committee.ids().zip(&mut self.pool.lanes) {
             lane.is_quiet = quiet.contains(id);

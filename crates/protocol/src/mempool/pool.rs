@@ -9,6 +9,7 @@ use larkspur_chain::{Bundle, BundleRef, Cursor, Lane, Load};
 use larkspur_proof::{Committee, MemberId};
 
 use super::{
+    advance::Shortage,
     availability::Availability,
     queue::{Held, Queue},
 };
@@ -28,6 +29,7 @@ pub struct PooledLane {
     pub barred_until_ms: u64,
     /// Whether its member may have failed while it was sending its last bundle to everyone (L8).
     pub is_quiet: bool,
+    pub shortage: Shortage,
 }
 
 impl PooledLane {
@@ -97,6 +99,7 @@ impl Pool {
             availability: Availability::new(committee),
             barred_until_ms: 0,
             is_quiet: false,
+            shortage: Shortage::default(),
         };
         let most = Load::lane_limit(committee);
         Self { lanes: committee.ids().map(lane).collect(), limit: most + most }

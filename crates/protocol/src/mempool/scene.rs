@@ -60,7 +60,7 @@ impl Scene {
         cursors: &[Cursor],
         optimistic_bytes: usize,
     ) -> Vec<BundleRef> {
-        let limits = (Load::BASE_BLOCK, optimistic_bytes);
+        let limits = (Load::BASE_BLOCK, vec![optimistic_bytes; SIZE]);
         self.selector.select((&self.pool.lanes, cursors), limits, 0).bundles
     }
 

@@ -8,9 +8,9 @@ use larkspur_safety::Safety;
 
 use super::{
     Mempool,
+    advance::advance_bytes,
     availability::Tally,
-    pool::{Pool, PooledLane},
-    window::REOPEN_MS,
+    pool::PooledLane,
 };
 use crate::context::Context;
 
@@ -19,9 +19,6 @@ const TURN_BUNDLES: usize = BLOCK_BUNDLES / 8;
 /// Optimistic proposals (L8) only save the time that acknowledgements take. A bundle that has no quorum
 /// after this long has been kept from some members, and they would have to fetch it.
 const OPTIMISTIC_MS: u64 = 500;
-/// Optimistic proposals (L8) pause for 1 ms for each this much that had to be served, so that
-/// serving them takes at most an eighth of a link of 1 Gbit/s.
-const SERVED_BYTES_PER_MS: usize = 16 << 10;
 
 /// The bundles for one block.
 #[derive(Default)]
@@ -36,28 +33,27 @@ pub struct Selection {
 pub struct Selector {
     /// The lane whose turn it was when a block last became full.
     cut_off: usize,
-    /// Until when it proposes only available bundles (L8).
-    cautious_until_ms: u64,
 }
 
 impl Mempool {
     /// The bundles for a child of `parent` (L3, L8).
     pub fn select(&mut self, cx: &Context, safety: &Safety, parent: &ChainState) -> Selection {
         let (committed, now_ms) = (&safety.committed_state().cursors, cx.clock.now_ms);
-        let allowed_bytes =
-            if self.selector.cautious_until_ms <= now_ms { cx.optimistic_bytes() } else { 0 };
-        let out_bytes = self.pool.optimistic_bytes(committed, &parent.cursors);
-        let limits = (cx.full_block(), allowed_bytes.saturating_sub(out_bytes));
+        let most_bytes = advance_bytes(cx);
+        let lanes = self.pool.lanes.iter().zip(committed.iter().zip(&parent.cursors));
+        let left = |(lane, (&from, &to)): (&PooledLane, (&Cursor, &Cursor))| match lane.shortage.is_paused(now_ms) {
+            true => 0,
+            false => most_bytes.saturating_sub(lane.at_risk_bytes(from, to)),
+        };
+        let limits = (cx.full_block(), lanes.map(left).collect());
         self.selector.select((&self.pool.lanes, &parent.cursors), limits, now_ms)
     }
 
-    /// Optimistic proposals (L8): this member is serving a bundle. If too few have acknowledged it,
-    /// some lane is giving its bundles to the leader alone.
-    pub fn on_served(&mut self, cx: &Context, name: &BundleRef) {
+    /// Optimistic proposals (L8): this member is serving a bundle to a peer that has asked for it.
+    pub fn on_served(&mut self, cx: &Context, to: MemberId, name: &BundleRef) {
         if self.bundle(name).is_some() && !self.is_available(name) {
-            let pause_ms = name.load.bytes.div_ceil(SERVED_BYTES_PER_MS) as u64;
-            let until_ms = self.selector.cautious_until_ms.max(cx.clock.now_ms) + pause_ms;
-            self.selector.cautious_until_ms = until_ms.min(cx.clock.now_ms + REOPEN_MS);
+            let shortage = &mut self.pool[name.lane].shortage;
+            shortage.on_asked(to, cx.committee.max_faulty(), cx.clock.now_ms, cx.tuning.term_ms);
         }
     }
 
@@ -83,18 +79,13 @@ impl Mempool {
 }
 
 impl Selector {
-    /// On full links a proposal overtakes its bundles, and voters fetch what is on its way (L8).
-    pub fn on_full_links(&mut self, now_ms: u64) {
-        self.cautious_until_ms = now_ms + REOPEN_MS;
-    }
-
     /// Selection (L3): every lane first gets an equal share of the block, so a light lane never
     /// waits behind heavy ones. What is left goes round in turns of one full bundle's load,
-    /// starting where the last full block stopped. At most `optimistic_bytes` are at risk (L8).
+    /// starting where the last full block stopped. Each lane may put its `advances` at risk (L8).
     pub fn select(
         &mut self,
         (lanes, cursors): (&[PooledLane], &[Cursor]),
-        (most, mut optimistic_bytes): (Load, usize),
+        (most, mut advances): (Load, Vec<usize>),
         now_ms: u64,
     ) -> Selection {
         let size = cursors.len();
@@ -108,7 +99,7 @@ impl Selector {
                 for name in lanes[index].run(cursors[index], now_ms).take(turn_bundles) {
                     let at_risk_bytes = lanes[index].availability.at_risk_bytes(name);
                     turn += name.load;
-                    if !turn.fits(turn_limit) || at_risk_bytes > optimistic_bytes {
+                    if !turn.fits(turn_limit) || at_risk_bytes > advances[index] {
                         break;
                     }
                     load += name.load;
@@ -116,7 +107,7 @@ impl Selector {
                         self.cut_off = index;
                         return Selection { bundles, is_full: true };
                     }
-                    optimistic_bytes -= at_risk_bytes;
+                    advances[index] -= at_risk_bytes;
                     cursors[index] = name.cursor.next();
                     bundles.push(*name);
                 }
@@ -127,14 +118,6 @@ impl Selector {
             (turn_limit, turn_bundles) = (Load::BUNDLE_LIMIT, TURN_BUNDLES);
         }
         Selection { bundles, is_full: false }
-    }
-}
-
-impl Pool {
-    /// How much of the chain between two states is optimistic.
-    pub fn optimistic_bytes(&self, committed: &[Cursor], proposed: &[Cursor]) -> usize {
-        let lanes = self.lanes.iter().zip(committed.iter().zip(proposed));
-        lanes.map(|(lane, (&from, &to))| lane.optimistic_bytes(from, to)).sum()
     }
 }
 
@@ -157,7 +140,7 @@ impl PooledLane {
     }
 
     /// How much of the bundles from `from` to `to` a leader may have to serve.
-    fn optimistic_bytes(&self, from: Cursor, to: Cursor) -> usize {
+    fn at_risk_bytes(&self, from: Cursor, to: Cursor) -> usize {
         let names = self.acknowledged.names(from..to.max(from));
         names.map(|name| self.availability.at_risk_bytes(name)).sum()
     }

@@ -1,0 +1,71 @@
+//! How much of each lane a leader proposes before it is available (L8): the lane's *advance*.
+//!
+//! The leader may have to serve all of that to every voter. Each lane has its own limit, and loses it
+//! only by its own bundles, so Byzantine lanes cannot use up what honest ones are allowed.
+
+use larkspur_proof::{MemberId, MemberSet};
+
+use crate::context::Context;
+
+/// Requests for a lane's bundles count together if they come within this time of the first. It is also
+/// how long a lane loses its advance the first time, as an honest member's link can stall too.
+const SHORT_PAUSE_MS: u64 = 2_000;
+
+/// The most that a lane may put at risk. So f lanes together get half of a full block. At its least,
+/// twenty copies of that take 170 ms on a link of 1 Gbit/s, which the deadline allows for.
+pub fn advance_bytes(cx: &Context) -> usize {
+    cx.optimistic_bytes() / cx.committee.max_faulty().max(1)
+}
+
+/// Who has lately had to ask for one lane's bundles.
+#[derive(Clone, Copy, Default)]
+pub struct Shortage {
+    askers: MemberSet,
+    since_ms: u64,
+    paused_until_ms: Option<u64>,
+}
+
+impl Shortage {
+    /// A member has asked for a bundle that is not available. Once f+1 have, an honest one lacked it:
+    /// the lane keeps its bundles from some members, or its link is so full that proposals overtake them.
+    pub fn on_asked(&mut self, by: MemberId, max_faulty: usize, now_ms: u64, term_ms: u64) {
+        if self.is_paused(now_ms) {
+            return;
+        }
+        if self.askers.is_empty() || self.since_ms + SHORT_PAUSE_MS <= now_ms {
+            (self.askers, self.since_ms) = (MemberSet::default(), now_ms);
+        }
+        self.askers.insert(by);
+        if self.askers.len() > max_faulty {
+            let is_repeated = self.paused_until_ms.is_some_and(|it| now_ms - it < term_ms);
+            let pause_ms = SHORT_PAUSE_MS.max(if is_repeated { term_ms } else { 0 });
+            self.paused_until_ms = Some(now_ms.saturating_add(pause_ms));
+        }
+    }
+
+    /// Whether the lane has no advance.
+    pub fn is_paused(&self, now_ms: u64) -> bool {
+        self.paused_until_ms.is_some_and(|until_ms| now_ms < until_ms)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_lane_loses_its_advance_when_f_plus_one_ask_and_for_a_term_if_they_do_again() {
+        let mut shortage = Shortage::default();
+        let mut paused_for_ms = |at_ms: u64, askers: std::ops::Range<u8>| {
+            askers.for_each(|by| shortage.on_asked(MemberId(by), 2, at_ms, 10_000));
+            (0..).find(|ms| !shortage.is_paused(at_ms + ms)).unwrap()
+        };
+        assert_eq!(paused_for_ms(0, 0..2), 0);
+        assert_eq!(paused_for_ms(1_000, 0..2), 0, "the same two");
+        assert_eq!(paused_for_ms(2_000, 2..3), 0, "the first two are forgotten");
+        assert_eq!(paused_for_ms(2_100, 0..2), 2_000);
+        assert_eq!(paused_for_ms(2_200, 3..7), 1_900, "more requests for the same bundles");
+        assert_eq!(paused_for_ms(5_000, 0..3), 10_000);
+        assert_eq!(paused_for_ms(25_000, 0..3), 2_000);
+    }
+}
