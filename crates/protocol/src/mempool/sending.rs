@@ -29,11 +29,18 @@ impl Mempool {
     pub fn seal(&mut self, cx: &mut Context, safety: &mut Safety) {
         self.withholding.release(cx, &self.lane);
         // A leader could leave a nonce out for its whole term, but not a bundle (R3, R12).
-        if safety.awaits_fresh_block() && self.lane.is_empty() {
-            self.lane.close();
-            self.send_bundle(cx, safety);
+        if safety.awaits_fresh_block() {
+            self.probe(cx, safety);
         }
         while self.is_bundle_due(cx) {
+            self.send_bundle(cx, safety);
+        }
+    }
+
+    /// Gives the leader a bundle to propose, unless the lane has one. It is empty, so it opens an incarnation (L1).
+    pub fn probe(&mut self, cx: &mut Context, safety: &mut Safety) {
+        if self.lane.is_empty() {
+            self.lane.close();
             self.send_bundle(cx, safety);
         }
     }

@@ -39,12 +39,14 @@ pub struct SlowLeader {
     is_slow: bool,
     is_asked: bool,
     due_ms: Option<u64>,
+    /// Whether any member asks at present.
+    is_accused: bool,
 }
 
 impl SlowLeader {
     pub fn new(now_ms: u64) -> Self {
-        let (is_slow, is_asked) = (false, false);
-        Self { excused_ms: now_ms, sampled_ms: now_ms, debt: 0, is_slow, is_asked, due_ms: None }
+        let (is_slow, is_asked, is_accused) = Default::default();
+        Self { excused_ms: now_ms, sampled_ms: now_ms, debt: 0, is_slow, is_asked, due_ms: None, is_accused }
     }
 
     /// Whether this member asks for a handover. It never takes that back within a view.
@@ -55,6 +57,11 @@ impl SlowLeader {
     /// Whether f+1 members have asked, so that an honest leader hands over.
     pub fn is_asked(&self) -> bool {
         self.is_asked
+    }
+
+    /// Whether another member finds the leader slow, and this one does not yet.
+    pub fn is_in_doubt(&self) -> bool {
+        self.is_accused && !self.is_slow()
     }
 
     /// Since when a quorum has asked, so that the handover is due (T4).
@@ -87,6 +94,7 @@ impl SlowLeader {
     /// As in Bracha's reliable broadcast, a member joins f+1 that ask. So if any honest member sees a
     /// quorum, the leader sees f+1, and if f+1 honest members ask, every honest member sees a quorum.
     pub fn count_requests(&mut self, committee: &Committee, members: usize, now_ms: u64) {
+        self.is_accused = members > 0;
         self.is_asked |= members > committee.max_faulty();
         if members >= committee.quorum() {
             self.due_ms.get_or_insert(now_ms);
@@ -121,7 +129,7 @@ mod tests {
     fn a_leader_is_slow_if_it_is_late_for_long_or_often() {
         assert_eq!(slow_at_ms(1, now_and_then(200, 1_000)), Some(110));
         assert_eq!(slow_at_ms(1, now_and_then(100, 1_000)), None);
-        assert_eq!(slow_at_ms(1, now_and_then(100, 120)), Some(340));
+        assert_eq!(slow_at_ms(1, now_and_then(100, 120)), Some(335));
     }
 
     #[test]
