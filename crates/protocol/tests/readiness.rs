@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use larkspur_proof::{MemberId, MemberSet, Plan, TxId, codec::Codec, fixtures::Fixture};
+use larkspur_proof::{MemberId, Plan, TxId, codec::Codec, fixtures::Fixture};
 use larkspur_protocol::{
-    Action, Complaint, Event, IdIndex, IndexFailure, Keys, Message, Now, Recovered, Replica, Setup,
-    Tuning, Verifier, View, initial_safety_state, leader,
+    Action, Event, IdIndex, IndexFailure, Keys, Message, Now, Recovered, Replica, Setup, Tuning,
+    Verifier, View, initial_safety_state, leader,
 };
 
 const SIZE: u8 = 4;

@@ -96,13 +96,6 @@ impl Queueing {
             .map(|it| Reverse(it.reported.queue_ms(now_ms).max(it.on_the_way.queue_ms(now_ms))));
         nth_highest(queues_ms, self.quorum).map_or(0, |it| it.0)
     }
-
-    /// The queue on the way to f+1 members or more. Full links delay what goes to everyone, while one
-    /// slow machine does not, even if every quorum needs it.
-    pub fn on_links_ms(&self, now_ms: u64) -> u64 {
-        let queues_ms = self.peers.iter().map(|it| it.on_the_way.queue_ms(now_ms));
-        nth_highest(queues_ms, self.peers.len() - self.quorum + 1).unwrap_or(0)
-    }
 }
 
 #[cfg(test)]
@@ -133,7 +126,7 @@ mod tests {
                 queueing.on_acknowledged(peer, trip_ms, now_ms);
                 queueing.on_acknowledged(peer, trip_ms, now_ms + 100);
             }
-            queueing.on_links_ms(now_ms + 100)
+            queueing.of_quorum_ms(MemberSet(0b1111), now_ms + 100)
         };
         assert_eq!(hear(0, (1, 20), 20), 0);
         // The eighth round trip shows that the route is longer, and the first that it is shorter.
@@ -155,17 +148,6 @@ mod tests {
                 queueing.on_acknowledged(peer, trip_ms, now_ms);
             }
         }
-        assert_eq!(queueing.on_links_ms(200), 300);
-    }
-
-    #[test]
-    fn one_slow_survivor_does_not_make_the_links_look_full() {
-        let mut queueing = Queueing::new(&Fixture::new(4).committee);
-        for (slow, on_links_ms) in [(1, 0), (2, 80)] {
-            for (now_ms, trip_ms) in [(0, 20), (100, 100), (200, 100)] {
-                queueing.on_acknowledged(MemberId(slow), trip_ms, now_ms);
-            }
-            assert_eq!(queueing.on_links_ms(200), on_links_ms);
-        }
+        assert_eq!(queueing.of_quorum_ms(MemberSet(0b1111), 200), 300);
     }
 }

@@ -6,12 +6,7 @@ use larkspur_chain::{BundleRef, ChainState, Cursor, Load, rules::BLOCK_BUNDLES};
 use larkspur_proof::MemberId;
 use larkspur_safety::Safety;
 
-use super::{
-    Mempool,
-    advance::advance_bytes,
-    availability::Tally,
-    pool::PooledLane,
-};
+use super::{Mempool, advance::advance_bytes, availability::Tally, pool::PooledLane};
 use crate::context::Context;
 
 /// A lane's turn has at most this many bundles, so that tiny ones cannot fill a block either.
@@ -41,7 +36,10 @@ impl Mempool {
         let (committed, now_ms) = (&safety.committed_state().cursors, cx.clock.now_ms);
         let most_bytes = advance_bytes(cx);
         let lanes = self.pool.lanes.iter().zip(committed.iter().zip(&parent.cursors));
-        let left = |(lane, (&from, &to)): (&PooledLane, (&Cursor, &Cursor))| match lane.shortage.is_paused(now_ms) {
+        let left = |(lane, (&from, &to)): (&PooledLane, (&Cursor, &Cursor))| match lane
+            .shortage
+            .is_paused(now_ms)
+        {
             true => 0,
             false => most_bytes.saturating_sub(lane.at_risk_bytes(from, to)),
         };

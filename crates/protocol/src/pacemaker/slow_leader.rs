@@ -46,7 +46,15 @@ pub struct SlowLeader {
 impl SlowLeader {
     pub fn new(now_ms: u64) -> Self {
         let (is_slow, is_asked, is_accused) = Default::default();
-        Self { excused_ms: now_ms, sampled_ms: now_ms, debt: 0, is_slow, is_asked, due_ms: None, is_accused }
+        Self {
+            excused_ms: now_ms,
+            sampled_ms: now_ms,
+            debt: 0,
+            is_slow,
+            is_asked,
+            due_ms: None,
+            is_accused,
+        }
     }
 
     /// Whether this member asks for a handover. It never takes that back within a view.
