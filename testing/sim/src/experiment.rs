@@ -165,7 +165,7 @@ impl Experiment {
         }
         if !self.attack.is_empty() {
             let after_row = self.from_view + self.row;
-            let views = (self.from_view..after_row).chain((after_row..=self.members.into()).rev());
+            let views = (self.from_view..after_row).chain((after_row..self.members.into()).rev());
             let mut attackers = scenario.leaders(views);
             attackers.truncate(scenario.max_faulty());
             scenario = scenario.attacked_by(&attackers, &self.attack);

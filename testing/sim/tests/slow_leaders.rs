@@ -2,7 +2,7 @@
 
 use larkspur_proof::MemberId;
 use larkspur_protocol::View;
-use larkspur_sim::{Experiment, Fault, Figures, Flood, Options, Scenario, ViewStart, run};
+use larkspur_sim::{Experiment, Figures, Flood, Options, Scenario, run};
 
 fn measure(flags: &str) -> Figures {
     let experiment = Experiment::of(flags);
@@ -45,16 +45,17 @@ fn it_does_so_too_when_bundles_are_large_and_blocks_are_full() {
 #[test]
 fn a_distant_leader_hands_over_although_all_clients_use_one_member() {
     let mut calm = Scenario::continent(0, 7, 0);
-    let [leader, entry] = calm.leaders([1, 3])[..] else { unreachable!() };
-    (calm.delays_ms, calm.traffic.clients) = (vec![vec![1]], 0);
+    let [far, entry] = calm.leaders([2, 4])[..] else { unreachable!() };
+    let delay_ms = |from, to| if from == far || to == far { 100 } else { 1 };
+    calm.delays_ms = (0..7).map(|from| (0..7).map(|to| delay_ms(from, to)).collect()).collect();
+    (calm.traffic.clients, calm.tuning.term_ms, calm.healed_ms) = (0, 3_000, 5_000);
     let members = [MemberId(entry)].into_iter().collect();
     calm.floods.push(Flood { at_ms: 2_000, for_ms: 3_000, members, per_ms: 1, payload_bytes: 0 });
-    let far = calm.with(0, 5_000, &[leader], Fault::Delay(100));
-    let outcome = run(&far.with(0, 5_000, &[leader], Fault::LateHearing(100)), Options::default());
+    let outcome = run(&calm, Options::default());
     assert_eq!(outcome.violation, None);
-    let ViewStart { at_ms, is_after_tc } = outcome.views[&View(2)];
-    assert!((2_000..3_000).contains(&at_ms) && !is_after_tc, "{:?}", outcome.views);
-    let mut later = outcome.flood_answers.iter().filter(|it| it.sent_ms > 3_000);
+    let [began, ended] = [2, 3].map(|view| outcome.views[&View(view)]);
+    assert!(ended.at_ms < began.at_ms + 1_000 && !ended.is_after_tc, "{:?}", outcome.views);
+    let mut later = outcome.flood_answers.iter().filter(|it| it.sent_ms > ended.at_ms + 100);
     assert!(later.all(|it| it.confirmed_ms.unwrap() < it.sent_ms + 100));
 }
 
