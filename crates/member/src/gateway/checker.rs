@@ -25,7 +25,7 @@ use crate::pool::{Pool, Work};
 
 /// Turns begin at least this far apart unless they are full, because signatures are several times
 /// cheaper in a batch. A transaction that finds the checker idle does not wait.
-const TURN_GAP: Duration = Duration::from_millis(2);
+const TURN_GAP: Duration = Duration::from_millis(8);
 
 type Replica = mpsc::Sender<Vec<Transaction>>;
 type Slice = admission::Slice<Submission>;
@@ -53,6 +53,7 @@ fn take_turn(shared: &Arc<Shared>, replica: &Replica) -> Option<bool> {
     let (destination, mut slices) = shared.intake.begin_turn()?;
     let places: usize = slices.iter().map(|it| it.items.len() * it.places_each()).sum();
     find_forgers(&mut slices);
+    shared.intake.wait_until_next(destination, &slices);
     // The honest go first, as finding which signatures are forged takes several times longer.
     let (mut forgers, honest): (Vec<_>, _) = slices.iter_mut().partition(|it| it.has_forgery);
     hand_over(shared, replica, honest);

@@ -32,6 +32,17 @@ async fn each_stream_keeps_its_order_among_several_checkers() {
 }
 
 #[tokio::test]
+async fn a_backlog_of_many_turns_reaches_the_lane_in_order_through_several_checkers() {
+    let mut rig = Rig::with(4, |config| config.limits.checker_threads = NonZero::new(3));
+    let (mut stream, sent) = (rig.stream().await, rig.transactions(8_000));
+    rig.gateway.grant(Credit { cost: 0, ..Credit::UNLIMITED });
+    stream.send(&sent).await;
+    until(async || rig.in_flight().await == 8_000).await;
+    rig.gateway.grant(Credit::UNLIMITED);
+    assert_eq!(rig.take(8_000).await, sent);
+}
+
+#[tokio::test]
 async fn a_bad_transaction_gets_its_own_code_and_disturbs_no_other() {
     let mut rig = Rig::new();
     rig.pass_ms(0).await;

@@ -1,15 +1,17 @@
 //! One connection's queue.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, ops::Range};
 
-use super::credit::cost;
+use super::{TURN_TRANSACTIONS, credit::cost};
 use crate::Load;
 
 pub struct Queue<T> {
     waiting: VecDeque<(T, Load)>,
     waiting_cost: u64,
-    /// A turn has its front. No other may take more, or a stream could lose its order.
-    pub is_being_checked: bool,
+    /// The numbers of its turns that have begun and not ended.
+    pub turns: Range<u64>,
+    /// Whether its last turn was a suspect's. Such a turn is slow, and others would wait for it.
+    pub was_suspect: bool,
     /// Until then its signatures are checked apart from other clients'.
     pub suspect_until_ms: u64,
     pub used_ms: u64,
@@ -18,11 +20,15 @@ pub struct Queue<T> {
 impl<T> Queue<T> {
     pub fn new() -> Self {
         let waiting = VecDeque::new();
-        Self { waiting, waiting_cost: 0, is_being_checked: false, suspect_until_ms: 0, used_ms: 0 }
+        Self { waiting, waiting_cost: 0, turns: 0..0, was_suspect: false, suspect_until_ms: 0, used_ms: 0 }
     }
 
+    /// Whether a turn may take from it. While another has its front, it must be able to fill one.
     pub fn is_ready(&self) -> bool {
-        !self.waiting.is_empty() && !self.is_being_checked
+        match self.turns.is_empty() {
+            true => !self.waiting.is_empty(),
+            false => self.waiting.len() >= TURN_TRANSACTIONS && !self.was_suspect,
+        }
     }
 
     pub fn waiting_cost(&self) -> u64 {
