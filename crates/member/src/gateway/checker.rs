@@ -1,7 +1,11 @@
 //! The checkers that take turns from admission: on the pool's threads they check signatures, look ids
 //! up, and hand what is new to the replica. Every client needs them, so they leave the disk to `resubmissions`.
 
-use std::{mem, sync::Arc, time::Duration};
+use std::{
+    mem,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use larkspur_api::Code;
 use larkspur_logserver::Host;
@@ -18,6 +22,7 @@ use tokio::{
 
 use super::{
     answers::{self, Submission},
+    intake::Destination,
     resubmissions,
     shared::Shared,
 };
@@ -26,6 +31,9 @@ use crate::pool::{Pool, Work};
 /// Turns begin at least this far apart unless they are full, because signatures are several times
 /// cheaper in a batch. A transaction that finds the checker idle does not wait.
 const TURN_GAP: Duration = Duration::from_millis(8);
+/// A transaction that has waited longer than this for its turn was in a backlog. Credit comes with each
+/// block, so a backlog that is cut to this length still uses all of it.
+const BACKLOG_WAIT: Duration = Duration::from_millis(50);
 
 type Replica = mpsc::Sender<Vec<Transaction>>;
 type Slice = admission::Slice<Submission>;
@@ -48,10 +56,11 @@ pub(super) async fn run(shared: Arc<Shared>, pool: Pool, replica: Replica) {
     }
 }
 
-/// Takes a turn if there is one, and says whether it was full.
+/// Takes a turn if there is one, and says whether the next should follow at once.
 fn take_turn(shared: &Arc<Shared>, replica: &Replica) -> Option<bool> {
     let (destination, mut slices) = shared.intake.begin_turn()?;
     let places: usize = slices.iter().map(|it| it.items.len() * it.places_each()).sum();
+    let has_refused = destination == Destination::Lane && refuse_expiring(shared, &mut slices);
     find_forgers(&mut slices);
     shared.intake.wait_until_next(destination, &slices);
     // The honest go first, as finding which signatures are forged takes several times longer.
@@ -62,7 +71,23 @@ fn take_turn(shared: &Arc<Shared>, replica: &Replica) -> Option<bool> {
         hand_over(shared, replica, forgers);
     }
     shared.intake.end_turn(destination, &slices);
-    Some(places >= TURN_TRANSACTIONS)
+    Some(places >= TURN_TRANSACTIONS || has_refused)
+}
+
+/// Refuses what a backlog has left too little time to reach a block, and says whether there was any.
+/// A backlog is first in, first out, so all that the lane carried could otherwise expire on the way.
+fn refuse_expiring(shared: &Arc<Shared>, slices: &mut [Slice]) -> bool {
+    let horizon_ms = shared.expiry_horizon_ms.load(Relaxed);
+    let is_expiring = |it: &mut Submission| {
+        it.transaction.id().expiry_ms() < horizon_ms && it.ticket.arrived.elapsed() > BACKLOG_WAIT
+    };
+    let mut has_refused = false;
+    for slice in slices {
+        let expiring = Vec::from_iter(slice.items.extract_if(.., is_expiring));
+        has_refused |= !expiring.is_empty();
+        look_up(shared, expiring, Some(Code::Overloaded));
+    }
+    has_refused
 }
 
 /// Marks the slices that have a bad signature. Known forgers are checked apart, so that they cannot
@@ -97,29 +122,40 @@ fn all_signed<'a>(submissions: impl IntoIterator<Item = &'a Submission>) -> bool
 fn hand_over(shared: &Arc<Shared>, replica: &Replica, slices: Vec<&mut Slice>) {
     let place = reserve(shared, replica);
     let refusing = place.as_ref().err().copied();
-    let (behind, mut fresh) = (shared.behind(), Vec::new());
-    let (committee, log_time_ms) = (shared.committee(), shared.waiters.matched().log_time_ms);
+    let mut fresh = Vec::new();
     for slice in slices {
-        let Some(connection) = slice.items.first().map(|first| first.ticket.connection().clone())
-        else {
-            continue;
-        };
-        let (mut old, submissions): (Vec<_>, _) = mem::take(&mut slice.items)
-            .into_iter()
-            .partition(|it| it.transaction.id().expiry_ms() < log_time_ms);
-        let index_of = |id: &_| shared.log.index_of(id);
-        let admitted = shared.waiters.admit(index_of, &committee, submissions, refusing, behind);
-        old.extend(admitted.late);
-        resubmissions::answer_expired(shared, &connection, old);
-        admitted.fresh.iter().for_each(|transaction| slice.handed_over += Load::of(transaction));
-        fresh.extend(admitted.fresh);
-        resubmissions::answer_resubmissions(shared, &connection, admitted.certified);
+        let its = look_up(shared, mem::take(&mut slice.items), refusing);
+        slice.handed_over += its.iter().map(Load::of).sum();
+        fresh.extend(its);
     }
     if let Ok(place) = place
         && !fresh.is_empty()
     {
         place.send(fresh);
     }
+}
+
+/// Answers those of one connection's submissions that have a position or have expired. It refuses the
+/// rest if it is `refusing`, and otherwise returns them.
+fn look_up(
+    shared: &Arc<Shared>,
+    submissions: Vec<Submission>,
+    refusing: Option<Code>,
+) -> Vec<Transaction> {
+    let Some(connection) = submissions.first().map(|first| first.ticket.connection().clone())
+    else {
+        return Vec::new();
+    };
+    let log_time_ms = shared.waiters.matched().log_time_ms;
+    let (mut old, submissions): (Vec<_>, _) =
+        submissions.into_iter().partition(|it| it.transaction.id().expiry_ms() < log_time_ms);
+    let (index_of, committee) = (|id: &_| shared.log.index_of(id), shared.committee());
+    let admitted =
+        shared.waiters.admit(index_of, &committee, submissions, refusing, shared.behind());
+    old.extend(admitted.late);
+    resubmissions::answer_expired(shared, &connection, old);
+    resubmissions::answer_resubmissions(shared, &connection, admitted.certified);
+    admitted.fresh
 }
 
 /// A place in the replica's queue, taken first so that no waiter is added in vain.

@@ -20,7 +20,14 @@ pub struct Queue<T> {
 impl<T> Queue<T> {
     pub fn new() -> Self {
         let waiting = VecDeque::new();
-        Self { waiting, waiting_cost: 0, turns: 0..0, was_suspect: false, suspect_until_ms: 0, used_ms: 0 }
+        Self {
+            waiting,
+            waiting_cost: 0,
+            turns: 0..0,
+            was_suspect: false,
+            suspect_until_ms: 0,
+            used_ms: 0,
+        }
     }
 
     /// Whether a turn may take from it. While another has its front, it must be able to fill one.

@@ -52,6 +52,20 @@ impl Mempool {
             && (self.lane.has_full_bundle() || cx.clock.passed(self.lane.sealed_ms, interval_ms))
     }
 
+    /// About how long a transaction takes from joining the lane to being sequenced. What a stall adds
+    /// beyond two deadlines says nothing of the next one.
+    pub fn lane_delay_ms(&self, cx: &Context) -> u64 {
+        cx.tick_ms() + self.sequencing_ms.min(2 * cx.tuning.timeout_ms)
+    }
+
+    /// Call it before the lane lets go of the bundles below `sequenced`.
+    pub(super) fn time_own_bundles(&mut self, cx: &Context, sequenced: Cursor) {
+        let oldest = self.lane.sent().map(|it| it.name()).next().filter(|it| it.cursor < sequenced);
+        if let Some(sent_ms) = oldest.and_then(|name| self.pool[name.lane].arrived_ms(name)) {
+            self.sequencing_ms = cx.clock.now_ms - sent_ms;
+        }
+    }
+
     pub(super) fn send_bundle(&mut self, cx: &mut Context, safety: &mut Safety) {
         let sequenced = safety.tree().root().cursors[cx.me.index()];
         let sign = |cursor, transactions: &[_]| safety.sign_bundle(cursor, transactions);
