@@ -8,7 +8,7 @@ use larkspur_follower::Follower;
 use larkspur_ledger::{Directories, Service, StandInBackend};
 use larkspur_member::{Config, KeyRing};
 use larkspur_proof::{Committee, Committees, Height, Plan, Round, codec::Codec};
-use larkspur_protocol::{Keys, Now, Replica, Setup, Verifier};
+use larkspur_protocol::{Checkpoint, Keys, Now, Replica, Setup, Verifier};
 use larkspur_store::{Options, Store};
 use serde_json::Value;
 use tempfile::TempDir;
@@ -53,6 +53,9 @@ impl Released {
             let batch = store.reader.batch(Height(height)).unwrap().unwrap();
             let header = batch.header();
             batch.certified.verify(self.known.of(header).unwrap()).unwrap();
+            // A member that derives a batch again after its upgrade must get the same header.
+            let checkpoint = Checkpoint::from_bytes(batch.checkpoint.clone()).unwrap();
+            assert_eq!(checkpoint.to_bytes(), batch.checkpoint);
             for (slot, transaction) in batch.entries.live() {
                 let (id, index) = (transaction.id(), header.first_index + u64::from(slot));
                 assert_eq!(store.ids.get(id).unwrap(), Some(index));

@@ -16,8 +16,7 @@ use crate::{
     till::Till,
 };
 
-const ARCHIVE: &str =
-    concat!(env!("CARGO_MANIFEST_DIR"), "/../../testing/released/df182bc1.tar.xz");
+const ARCHIVES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../testing/released");
 /// The ledger's, as `init --base-port` numbers them.
 const PORT: u16 = 21_000;
 
@@ -25,13 +24,19 @@ const PORT: u16 = 21_000;
 struct Network {
     dir: TempDir,
     host: Ipv4Addr,
+    port: u16,
+}
+
+async fn unpack(release: &str) -> TempDir {
+    let (dir, archive) = (tempfile::tempdir().unwrap(), format!("{ARCHIVES}/{release}.tar.xz"));
+    let tar = Command::new("tar").args(["-xf", &archive]).current_dir(&dir).status().await;
+    assert!(tar.unwrap().success());
+    dir
 }
 
 impl Network {
     async fn unpack() -> Self {
-        let dir = tempfile::tempdir().unwrap();
-        let tar = Command::new("tar").args(["-xf", ARCHIVE]).current_dir(&dir).status().await;
-        assert!(tar.unwrap().success());
+        let dir = unpack("df182bc1").await;
         let [_, a, b, c] = std::process::id().to_be_bytes();
         let host = Ipv4Addr::new(127, 128 | a, b, c);
         let members = (0..4).flat_map(|it| {
@@ -42,11 +47,11 @@ impl Network {
             let text = fs::read_to_string(&path).unwrap();
             fs::write(path, text.replace("127.0.0.1", &host.to_string())).unwrap();
         }
-        Self { dir, host }
+        Self { dir, host, port: PORT }
     }
 
     fn address(&self, above: u16) -> SocketAddr {
-        (self.host, PORT + above).into()
+        (self.host, self.port + above).into()
     }
 
     fn start(&self, arguments: &str) -> Child {
@@ -185,4 +190,22 @@ async fn a_first_start_that_cannot_listen_leaves_the_store_as_it_was() {
     let failure = printed.last().unwrap().to_string();
     assert!(code == 1 && failure.contains("cannot listen"), "{failure}");
     assert!(manifest() == before, "it has upgraded the store");
+}
+
+/// Members of protocol 10 closed their epoch for one of protocol 11 while the ledger was down, and
+/// stopped where each would have become this binary.
+#[tokio::test]
+async fn this_build_takes_over_from_members_of_protocol_10_and_all_that_they_confirmed_settles() {
+    // The closed epochs name these addresses, so only one run at a time can have them.
+    let lock = File::open(format!("{ARCHIVES}/4e01fe61-closed.tar.xz")).unwrap();
+    lock.lock().unwrap();
+    let (host, port) = (Ipv4Addr::new(127, 111, 0, 11), 20_000);
+    let (_seats, network) =
+        (seats(4).await, Network { dir: unpack("4e01fe61-closed").await, host, port });
+    let _running = (network.start_members(), network.start_ledger());
+    network.assert_nothing_is_lost().await;
+    for member in 0..4 {
+        let epoch = async || metric(network.address(300 + member), "larkspur_epoch").await;
+        until("it is in the next epoch", async || epoch().await == Some(2)).await;
+    }
 }
