@@ -70,6 +70,46 @@ tests:
               runbook: runbook.md#high-latency-and-overload
   - interval: 1m
     input_series:
+      - { series: 'larkspur_confirmation_latency_seconds_bucket{le="0.3",instance="bad"}', values: 0+400x60 }
+      - { series: 'larkspur_confirmation_latency_seconds_bucket{le="0.3",instance="good"}', values: 0+600x60 }
+      - { series: 'larkspur_confirmation_latency_seconds_bucket{le="0.5",instance="bad"}', values: 0+1000x60 }
+      - { series: 'larkspur_confirmation_latency_seconds_bucket{le="0.5",instance="good"}', values: 0+1000x60 }
+      - { series: 'larkspur_confirmation_latency_seconds_bucket{le="+Inf",instance="bad"}', values: 0+1000x60 }
+      - { series: 'larkspur_confirmation_latency_seconds_bucket{le="+Inf",instance="good"}', values: 0+1000x60 }
+    alert_rule_test:
+      - alertname: LarkspurHighMedianLatency
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: { instance: bad, severity: warning }
+            exp_annotations:
+              summary: Most confirmations take over 300 ms.
+              runbook: runbook.md#high-latency-and-overload
+  - interval: 1m
+    input_series:
+      - { series: 'larkspur_peer_slow{peer="bad"}', values: 1x60 }
+      - { series: 'larkspur_peer_slow{peer="good"}', values: 0x12 1 0x47 }
+    alert_rule_test:
+      - alertname: LarkspurSlowPeer
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: { peer: bad, severity: warning }
+            exp_annotations:
+              summary: This peer is much farther away, or much shorter of CPU, than most.
+              runbook: runbook.md#a-slow-member
+  - interval: 1m
+    input_series:
+      - { series: 'larkspur_peer_slow_terms_total{peer="bad"}', values: 0x14 1x14 2x14 3x15 }
+      - { series: 'larkspur_peer_slow_terms_total{peer="good"}', values: 0x14 1x14 2x30 }
+    alert_rule_test:
+      - alertname: LarkspurSlowLeader
+        eval_time: 60m
+        exp_alerts:
+          - exp_labels: { peer: bad, severity: warning }
+            exp_annotations:
+              summary: This peer has led so slowly that it was asked to hand over, three times in an hour.
+              runbook: runbook.md#a-slow-member
+  - interval: 1m
+    input_series:
       - { series: 'larkspur_refusals_total{code="overloaded",instance="bad"}', values: 0+600x60 }
       - { series: 'larkspur_refusals_total{code="overloaded",instance="good"}', values: 0x60 }
       - { series: 'larkspur_refusals_total{code="bad_signature",instance="bad"}', values: 0x60 }

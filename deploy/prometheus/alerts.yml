@@ -44,6 +44,27 @@ groups:
         annotations:
           summary: More than 1% of confirmations take over a second.
           runbook: runbook.md#high-latency-and-overload
+      - alert: LarkspurHighMedianLatency
+        expr: histogram_quantile(0.5, rate(larkspur_confirmation_latency_seconds_bucket[5m])) > 0.3
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: Most confirmations take over 300 ms.
+          runbook: runbook.md#high-latency-and-overload
+      - alert: LarkspurSlowPeer
+        expr: avg_over_time(larkspur_peer_slow[5m]) > 0.5
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: This peer is much farther away, or much shorter of CPU, than most.
+          runbook: runbook.md#a-slow-member
+      - alert: LarkspurSlowLeader
+        # A member leads once in a rotation, which takes 17 minutes with 100 members.
+        expr: increase(larkspur_peer_slow_terms_total[1h]) > 2.5
+        labels: { severity: warning }
+        annotations:
+          summary: This peer has led so slowly that it was asked to hand over, three times in an hour.
+          runbook: runbook.md#a-slow-member
       - alert: LarkspurOverloaded
         expr: sum without (code) (rate(larkspur_refusals_total{code=~"overloaded|segment_full"}[5m])) > 1
         for: 10m

@@ -18,7 +18,7 @@ use crate::{
 const MEMBER_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// A member's status. Only `certified` and `final_round` are verified: the rest is unsigned.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct MemberStatus {
     /// How long the request took, connecting included.
     pub answered_in: Duration,
@@ -52,6 +52,12 @@ pub struct MemberStatus {
     pub plan: Option<larkspur_proof::Digest>,
     /// Whether it has that plan with all the signatures that are needed.
     pub is_plan_submitted: bool,
+    /// Its round trip to each member that it has a link to.
+    pub round_trips: BTreeMap<MemberId, Duration>,
+    /// The members that are much farther from it than a quorum, or much shorter of CPU than most.
+    pub slow_peers: MemberSet,
+    /// The members that were asked to hand over in their latest terms, as they led slowly.
+    pub slow_leaders: MemberSet,
 }
 
 impl Client {
@@ -72,7 +78,10 @@ impl Client {
         let status = self.unverified_status(server).await?;
         let (answered_in, committee) = (asked_at.elapsed(), &*self.network.certificates.newest());
         let certified = self.note_newest(status.certified_header).await?;
-        let is_connected = |member: &MemberId| status.connected.contains(&member.0.into());
+        let members = |numbers: &[u32]| {
+            committee.ids().filter(|member| numbers.contains(&member.0.into())).collect()
+        };
+        let trips_ms = committee.ids().zip(status.round_trips_ms).filter(|&(_, ms)| ms > 0);
         Ok(MemberStatus {
             answered_in,
             voting: status.voting,
@@ -87,7 +96,10 @@ impl Client {
             certified,
             oldest_height: Height(status.oldest_height),
             in_flight: status.in_flight,
-            connected: committee.ids().filter(is_connected).collect(),
+            connected: members(&status.connected),
+            round_trips: trips_ms.map(|(member, ms)| (member, Duration::from_millis(ms))).collect(),
+            slow_peers: members(&status.slow_peers),
+            slow_leaders: members(&status.slow_leaders),
             final_round: self.round_in_status(status.final_round).await?,
             refusing: status.refusing.map(Refusal::from),
         })

@@ -1,6 +1,6 @@
 //! What a member's process drives.
 
-use larkspur_protocol::{Action, Departure, Event, Halt, Now, OldLane, Replica, Status};
+use larkspur_protocol::{Action, Departure, Event, Halt, Now, OldLane, PeerSpeed, Replica, Status};
 
 /// The decisions of a member, as [`Replica`] makes them. `larkspur` has no other engine: the seam is
 /// for `larkspur-byzantine`, which attacks a committee through the same links, disk and client API.
@@ -13,6 +13,10 @@ pub trait Engine: Send + 'static {
     fn wake_ms(&self) -> u64;
     /// See [`Replica::status`].
     fn status(&self) -> Status;
+    /// See [`Replica::peer_speeds`]. Only operators read it, so an attacker need give none.
+    fn peer_speeds(&self) -> Vec<PeerSpeed> {
+        Vec::new()
+    }
     /// See [`Replica::inherit`].
     fn inherit(&mut self, lane: OldLane);
     /// See [`Replica::leave`].
@@ -34,6 +38,10 @@ impl Engine for Replica {
 
     fn status(&self) -> Status {
         Replica::status(self)
+    }
+
+    fn peer_speeds(&self) -> Vec<PeerSpeed> {
+        Replica::peer_speeds(self)
     }
 
     fn inherit(&mut self, lane: OldLane) {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use larkspur_api::{Code, uptime::Uptime};
 use larkspur_proof::{Committee, Digest, FinalRound, Height, MemberId, MemberSet, Plan};
-use larkspur_protocol::Load;
+use larkspur_protocol::{Load, PeerSpeed};
 
 /// The release of this build.
 pub const RELEASE: &str = env!("CARGO_PKG_VERSION");
@@ -91,6 +91,8 @@ pub struct Status {
     pub leader: MemberId,
     /// The members that it has a link to.
     pub connected: MemberSet,
+    /// How fast each member is, by its number. It is empty without a seat.
+    pub speeds: Arc<[PeerSpeed]>,
     /// The newest round of the ledger that it knows.
     pub final_round: Option<FinalRound>,
     /// What its own lane holds, unsequenced.
@@ -122,6 +124,7 @@ impl Status {
             view: 0,
             leader: MemberId(0),
             connected: MemberSet::default(),
+            speeds: Arc::default(),
             final_round: None,
             lane: Load::default(),
             stale_at: None,
@@ -149,6 +152,16 @@ impl Status {
     pub fn standby(&self) -> Option<Standby> {
         let Role::Standby(standby) = self.role else { return None };
         Some(standby)
+    }
+
+    /// The members whose speeds `wanted` accepts.
+    pub(crate) fn members_by_speed(&self, wanted: fn(&PeerSpeed) -> bool) -> Vec<u32> {
+        (0..).zip(&*self.speeds).filter(|(_, it)| wanted(it)).map(|(id, _)| id).collect()
+    }
+
+    /// The round trip to each member, by its number. It is 0 where there is no link, and otherwise at least 1.
+    pub(crate) fn round_trips_ms(&self) -> Vec<u64> {
+        self.speeds.iter().map(|it| it.round_trip_ms.map_or(0, |ms| ms.max(1))).collect()
     }
 
     /// Why no transaction is taken now.

@@ -1,4 +1,5 @@
 mod network;
+mod slowness;
 
 use std::{convert::Infallible, path::PathBuf, str::FromStr};
 

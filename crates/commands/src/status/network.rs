@@ -6,6 +6,7 @@ use larkspur_client::{Client, Error, LedgerStatus, MemberStatus};
 use larkspur_proof::{Committee, MemberEntry, MemberId};
 use serde_json::{Value, json};
 
+use super::slowness::Slowness;
 use crate::common::{Advise, Output, Result};
 
 const MAX_CAUSE_CHARS: usize = 300;
@@ -31,9 +32,17 @@ pub async fn show(client: &Client, output: Output) -> Result {
     let (epoch, size, quorum) = (committee.epoch(), committee.size(), committee.quorum());
     let ready = members.iter().flatten().filter(|status| state(status) == "ready").count();
     let rows = committee.ids().zip(&committee.file().members).zip(&members);
-    let (member_values, member_lines): (Vec<_>, Vec<_>) = rows
+    let (mut member_values, member_lines): (Vec<_>, Vec<_>) = rows
         .map(|((member, entry), status)| describe_member(&committee, member, entry, status))
         .unzip();
+    let (answers, mut slow_lines) = (Vec::from_iter(members.iter().flatten()), String::new());
+    for ((member, entry), value) in
+        committee.ids().zip(&committee.file().members).zip(&mut member_values)
+    {
+        let slowness = Slowness::of(member, &answers, committee.max_faulty());
+        slow_lines.extend(slowness.describe(&entry.name));
+        value["speed"] = json!(slowness);
+    }
     let (ledger_value, ledger_line) = describe_ledger(&ledger);
     output.print(
         &json!({
@@ -43,7 +52,7 @@ pub async fn show(client: &Client, output: Output) -> Result {
         format_args!(
             "network {network}, committee {fingerprint} of epoch {epoch}\n\
              {ready} of {size} members are ready, and a certificate needs {quorum}\n\n{}\n\n\
-             ledger: {ledger_line}",
+             {slow_lines}ledger: {ledger_line}",
             member_lines.join("\n")
         ),
     )?;

@@ -114,6 +114,9 @@ impl Member for Service {
                 .into(),
             oldest_height: shared.log.oldest_height().0,
             in_flight: shared.intake.in_flight().transactions as u64,
+            round_trips_ms: status.round_trips_ms(),
+            slow_peers: status.members_by_speed(|it| it.is_slow),
+            slow_leaders: status.members_by_speed(|it| it.led_slowly),
             connected: status.connected.iter().map(|member| member.0.into()).collect(),
         }))
     }

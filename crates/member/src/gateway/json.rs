@@ -65,6 +65,12 @@ pub(super) struct MemberStatus {
     in_flight: u64,
     /// The members that it has a link to.
     connected: Vec<u32>,
+    /// Its round trip to each member, by number. It is 0 for itself, and where it has no link.
+    round_trips_ms: Vec<u64>,
+    /// The members that are much farther from it than a quorum, or much shorter of CPU than most.
+    slow_peers: Vec<u32>,
+    /// The members that were asked to hand over in their latest terms, as they led slowly.
+    slow_leaders: Vec<u32>,
     /// The latency of what it confirmed in the last whole second. Null if that was nothing.
     recent_wait: Option<RecentWait>,
 }
@@ -91,6 +97,9 @@ impl From<&Shared> for MemberStatus {
             settled: status.final_round.as_ref().map(Into::into),
             oldest_height: shared.log.oldest_height().0,
             in_flight: shared.intake.in_flight().transactions as u64,
+            round_trips_ms: status.round_trips_ms(),
+            slow_peers: status.members_by_speed(|it| it.is_slow),
+            slow_leaders: status.members_by_speed(|it| it.led_slowly),
             connected: status.connected.iter().map(|member| member.0.into()).collect(),
             recent_wait: shared.metrics.recent_wait(),
         }

@@ -107,6 +107,7 @@ impl Process<'_> {
             hold: if is_level { Hold::AT_A_SWITCH } else { Hold::default() },
             informed: self.member.informed.clone(),
             failed_views: 0,
+            speeds_due_ms: 0,
             closing_proof: None,
             progress: Progress::if_wanted(),
         };

@@ -15,6 +15,7 @@ use larkspur_api::{
 };
 use larkspur_member::{TlsFiles, gateway};
 use larkspur_proof::{Batch, Committee, Preconfirmation, Transaction, codec::Codec};
+use larkspur_protocol::PeerSpeed;
 use serde_json::{Value, json};
 use tokio::net::TcpStream;
 use tonic::transport::{Certificate, ClientTlsConfig, Endpoint};
@@ -251,6 +252,31 @@ async fn a_member_that_abstains_is_not_ready_and_takes_transactions() {
     assert_eq!(gauge(&rig, "larkspur_ready").await, 0);
     // This has a transaction confirmed.
     rig.pass_ms(0).await;
+}
+
+#[tokio::test]
+async fn the_status_and_the_metrics_name_slow_members() {
+    let rig = Rig::new();
+    let near = PeerSpeed { round_trip_ms: Some(0), ..PeerSpeed::default() };
+    let far = PeerSpeed { round_trip_ms: Some(201), is_slow: true, ..near };
+    let leader = PeerSpeed { led_slowly: true, slow_terms: 2, late_ms: 5, ..near };
+    rig.status.send_modify(|it| it.speeds = [PeerSpeed::default(), near, far, leader].into());
+    let status = get(&rig, "/v1/status").await.1;
+    assert_eq!(status["round_trips_ms"], json!([0, 1, 201, 1]));
+    assert_eq!((&status["slow_peers"], &status["slow_leaders"]), (&json!([2]), &json!([3])));
+    let metrics = admin(&rig, "/metrics").await.1;
+    for (name, member, value) in [
+        ("round_trip_seconds", 2, 0.201),
+        ("slow", 1, 0.0),
+        ("slow", 2, 1.0),
+        ("lateness_seconds", 3, 0.005),
+        ("slow_terms_total", 3, 2.0),
+    ] {
+        let peer = &rig.fixture.committee.file().members[member].name;
+        let series = format!("larkspur_peer_{name}{{peer=\"{peer}\"}} ");
+        let found = metrics.lines().find_map(|line| line.strip_prefix(&series)?.parse().ok());
+        assert_eq!(found, Some(value), "{series}");
+    }
 }
 
 #[tokio::test]

@@ -2,6 +2,7 @@
 //! A wrong opinion costs time, never safety.
 
 mod buckets;
+mod speed;
 
 use std::cmp::Reverse;
 
@@ -9,6 +10,7 @@ use larkspur_proof::{MemberId, MemberSet};
 use larkspur_safety::tally::nth_highest;
 
 pub use self::buckets::{Buckets, PROOF_TOKENS};
+pub use self::speed::PeerSpeed;
 use crate::{clock::Clock, heartbeat};
 
 /// How long a peer that was caught misbehaving is ignored.
@@ -30,6 +32,8 @@ struct Peer {
     round_trip_ms: Option<u64>,
     /// The shortest over this link.
     least_trip_ms: u64,
+    /// The last three over this link.
+    recent_trips_ms: [Option<u64>; 3],
     /// Until when it is sure to send heartbeats.
     beats_until_ms: u64,
     unable_until_ms: u64,
@@ -74,6 +78,7 @@ impl Peers {
         let peer = &mut self.peers[member.index()];
         (peer.linked_since_ms, peer.round_trip_ms) = (Some(now_ms), None);
         (peer.least_trip_ms, peer.beats_until_ms) = (u64::MAX, 0);
+        peer.recent_trips_ms = Default::default();
         self.hear(member, now_ms);
     }
 
@@ -97,6 +102,8 @@ impl Peers {
         let Peer { round_trip_ms: longest_ms, least_trip_ms, .. } = &mut self.peers[member.index()];
         *least_trip_ms = trip_ms.min(*least_trip_ms);
         *longest_ms = longest_ms.map(|ms| ms.min(ABSENT_MS) * 7 / 8).max(Some(trip_ms));
+        let recent_ms = &mut self.peers[member.index()].recent_trips_ms;
+        *recent_ms = [Some(trip_ms), recent_ms[0], recent_ms[1]];
     }
 
     /// Works out how near a quorum is. The honest members are one, so Byzantine ones cannot lengthen that.
@@ -115,6 +122,12 @@ impl Peers {
     pub fn least_trip_ms(&self, member: MemberId) -> u64 {
         let peer = &self.peers[member.index()];
         peer.round_trip_ms.map_or(0, |_| peer.least_trip_ms)
+    }
+
+    /// The least of its last three round trips, so that one stall does not show. `None` without a link.
+    pub fn recent_trip_ms(&self, member: MemberId) -> Option<u64> {
+        let peer = &self.peers[member.index()];
+        peer.linked_since_ms.and(peer.recent_trips_ms.into_iter().flatten().min())
     }
 
     /// It has proposed bundles.
