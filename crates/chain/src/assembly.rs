@@ -70,18 +70,14 @@ impl<'a> Assembly<'a> {
                 held_bytes += bundle.bytes().len();
             }
         }
-        let assemble = |slots| Entries::assemble(slots, bare.voids().to_vec(), bare.tree().clone());
-        let mut entries = assemble(slots);
+        let entries = bare.with_payloads(slots, parts);
         // Caches count a batch by the size of its transactions. So one that keeps little of its
         // bundles, as when a lane is full of copies, must not hold their buffers.
-        if 2 * entries.bytes() < held_bytes {
-            let copies = entries.slots().map(Transaction::detached).collect();
-            entries = assemble(vec![SharedSlots::all_of(copies)]);
+        if 2 * entries.bytes() >= held_bytes {
+            return entries;
         }
-        match bare.parts() {
-            Some(bare_parts) => entries.with_hashed_parts(parts, bare_parts.to_vec()),
-            None => entries,
-        }
+        let copies = SharedSlots::all_of(entries.slots().map(Transaction::detached).collect());
+        bare.with_payloads(vec![copies], entries.parts().unwrap_or_default().to_vec())
     }
 
     /// Where those transactions are in the block's body. The forced ones end its first part.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use larkspur_proof::{
-    BarePart, Entries, Transaction, TxId, codec,
+    BarePart, Entries, Part, SharedSlots, Transaction, TxId, codec,
     merkle::{self, Tree},
 };
 
@@ -20,7 +20,7 @@ pub struct BareEntries {
 
 impl BareEntries {
     /// Builds the tree over `ids`. `voids` is in rising order. A batch of version 2 has no `parts`.
-    pub fn new(ids: Vec<TxId>, voids: Vec<u32>, parts: Option<Vec<BarePart>>) -> Self {
+    pub(crate) fn new(ids: Vec<TxId>, voids: Vec<u32>, parts: Option<Vec<BarePart>>) -> Self {
         let mut leaves = hash_all(&Vec::from_iter(ids.iter().map(merkle::entry_message)));
         for &entry in &voids {
             leaves[entry as usize] = merkle::void_leaf(&ids[entry as usize]);
@@ -44,6 +44,15 @@ impl BareEntries {
         ids.extend(entries.slots().map(Transaction::id));
         let parts = entries.bare_parts().map(<[_]>::to_vec);
         Self::with_tree(ids, entries.voids().to_vec(), parts, entries.shared_tree())
+    }
+
+    /// The same entries with their transactions. It hashes nothing, so the caller has checked those.
+    pub(crate) fn with_payloads(&self, slots: Vec<SharedSlots>, fronts: Vec<Part>) -> Entries {
+        let entries = Entries::assemble(slots, self.voids.clone(), self.tree.clone());
+        match &self.parts {
+            Some(parts) => entries.with_hashed_parts(fronts, parts.clone()),
+            None => entries,
+        }
     }
 
     /// One id for each slot, void or not.

@@ -13,6 +13,7 @@
 //! | `slots.rs` | what a certified batch may hold, for followers and the ledger alike | G4, G5 |
 //! | `derive.rs`, `claims.rs` | what a block becomes | S1 to S6 |
 //! | `manifest.rs`, `assembly.rs`, `bare.rs` | what sequencing reads of a bundle, and the batch's version | M1, S7 |
+//! | `partial.rs` | how a batch is proved without some of its payloads | M2, M3 |
 //! | `log.rs` | how the log grows, and which certified batches are accepted | S5, C5 |
 //! | `bound.rs` | which batches a member needs | R18 |
 //! | `checkpoint.rs`, `start.rs` | where a member with an empty disk may start | R4 |
@@ -40,6 +41,7 @@ mod load;
 mod log;
 mod manifest;
 mod openings;
+mod partial;
 pub mod rules;
 pub mod slots;
 mod start;
@@ -69,6 +71,7 @@ pub use load::Load;
 pub use log::Log;
 pub use manifest::Manifest;
 pub use openings::{ChainLink, Openings};
+pub use partial::{PartialBatch, WholePart};
 pub use start::{LogStart, StartSearch};
 pub use state::{ChainState, Closing};
 pub use statement::Statement;

@@ -33,7 +33,7 @@ impl Terms {
     }
 
     /// Those of a transaction that is neither ledger-only nor ordered.
-    fn usual(network: NetworkId) -> Self {
+    pub fn usual(network: NetworkId) -> Self {
         Self { network, is_ledger_only: false, after: None }
     }
 

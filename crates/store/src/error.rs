@@ -6,7 +6,7 @@ use std::{
     sync::Arc,
 };
 
-use larkspur_proof::{Digest, MemberId};
+use larkspur_proof::{Digest, Height, MemberId};
 use rustix::io::Errno;
 
 pub(crate) const NO_PANIC: &str = "no thread panics while it holds a lock";
@@ -33,6 +33,9 @@ pub enum Error {
     /// See [`Damage`].
     #[error(transparent)]
     Damaged(#[from] Damage),
+    /// The batch is intact and is not pruned, but a part of it is bare (W26). Others have its payload.
+    #[error("some transactions of batch {0} are held by other members only")]
+    HeldElsewhere(Height),
     /// See [`OpenError::Unreadable`].
     #[error("{} is intact, but was written by a build with another format", .0.display())]
     Unreadable(PathBuf),

@@ -184,5 +184,5 @@ fn read_batches(log: &Log, number: u64) -> Result<(), Error> {
 
 /// A read marks its batch for repair if that is damaged (W6).
 fn read(log: &Log, height: Height) -> Result<(), Error> {
-    log.read(height, |stored| log.batch_bytes(stored)).unless_damaged_or_unread().map(drop)
+    log.read(height, |stored| log.check(stored)).unless_damaged_or_unread().map(drop)
 }

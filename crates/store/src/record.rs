@@ -1,12 +1,10 @@
 //! Records as they are on disk: their bulk in blobs, and a reference to those in the frame's table.
 
-use std::ops::Range;
-
 use bytes::Bytes;
-use larkspur_chain::UncertifiedBatch;
+use larkspur_chain::WholePart;
 use larkspur_proof::{
-    Digest, Entries, Error, Header, Height, Part, Position, TxId,
-    codec::{self, Codec},
+    Digest, Entries, Error, Header, Height, Position, TxId,
+    codec::Codec,
     codec_of_fields,
 };
 
@@ -18,6 +16,7 @@ pub enum RecordRef {
     Body(BodyRef),
     Batch(BatchRef),
     Certified(CertifiedRef),
+    Later(LaterRef),
 }
 
 impl Codec for RecordRef {
@@ -26,6 +25,7 @@ impl Codec for RecordRef {
             Self::Body(body) => tagged(1, body, out),
             Self::Batch(batch) => tagged(2, batch, out),
             Self::Certified(certified) => tagged(3, certified, out),
+            Self::Later(later) => tagged(4, later, out),
         }
     }
 
@@ -34,6 +34,7 @@ impl Codec for RecordRef {
             1 => Codec::read(input).map(Self::Body),
             2 => Codec::read(input).map(Self::Batch),
             3 => Codec::read(input).map(Self::Certified),
+            4 => Codec::read(input).map(Self::Later),
             _ => Err(Error::Malformed("unknown kind of record")),
         }
     }
@@ -68,9 +69,8 @@ pub struct BatchInfo {
 codec_of_fields!(BatchInfo { height, log_time_ms, first, first_index, count, last_expiry_ms });
 
 impl BatchInfo {
-    pub fn new(header: &Header, entries: &Entries) -> Self {
+    pub fn new(header: &Header, last_expiry_ms: u64) -> Self {
         let Header { height, log_time_ms, first, first_index, count, .. } = *header;
-        let last_expiry_ms = entries.last_expiry_ms();
         Self { height, log_time_ms, first, first_index, count, last_expiry_ms }
     }
 
@@ -82,7 +82,7 @@ impl BatchInfo {
 #[derive(Clone, Copy)]
 pub struct BatchRef {
     pub info: BatchInfo,
-    /// The blob that is a [`BatchMetadata`].
+    /// The blob that is a `BatchMetadata`.
     pub metadata: Extent,
     /// The blob that the transactions are in. It is never after `metadata`.
     pub data: Extent,
@@ -113,7 +113,25 @@ impl CertifiedRef {
     }
 }
 
-/// As much of an id as the index looks at: the expiry, and 128 bits of the hash.
+/// Payloads that came after their batch (W27).
+#[derive(Clone, Copy)]
+pub struct LaterRef {
+    pub height: Height,
+    /// The blob that is a [`LaterParts`].
+    pub bytes: Extent,
+}
+
+codec_of_fields!(LaterRef { height, bytes });
+
+pub struct LaterParts {
+    /// The digest of the header that they were checked against.
+    pub header: Digest,
+    pub parts: Vec<WholePart>,
+}
+
+codec_of_fields!(LaterParts { header, parts });
+
+/// As much of an id as the duplicate check looks at: the expiry, and 128 bits of the hash.
 #[derive(Clone, Copy)]
 pub struct ShortId {
     pub expiry_ms: u64,
@@ -127,37 +145,21 @@ impl ShortId {
         let hash = u128::from_be_bytes(id.hash().0.as_chunks().0[0]);
         Self { expiry_ms: id.expiry_ms(), hash }
     }
+
+    /// An id that the duplicate check takes for the true one. The rest of it is zeros.
+    pub fn padded(self) -> TxId {
+        let mut id = [0; _];
+        id[..8].copy_from_slice(&self.expiry_ms.to_be_bytes());
+        id[8..24].copy_from_slice(&self.hash.to_be_bytes());
+        TxId(id)
+    }
 }
 
 /// Each id that has its position in this batch, with its running index.
-pub fn live_ids(header: &Header, entries: &Entries) -> impl Iterator<Item = (ShortId, u64)> {
+pub fn live_ids(header: &Header, entries: &Entries) -> impl Iterator<Item = (TxId, u64)> {
     let index = |slot: u32| header.first_index.saturating_add(slot.into());
-    entries.live().map(move |(slot, tx)| (ShortId::of(tx.id()), index(slot)))
+    entries.live().map(move |(slot, tx)| (*tx.id(), index(slot)))
 }
-
-/// Part of a batch's data blob.
-#[derive(Clone, Copy)]
-pub struct Span {
-    start: u32,
-    end: u32,
-}
-
-codec_of_fields!(Span { start, end });
-
-/// A batch without its transactions.
-pub struct BatchMetadata {
-    pub header: Header,
-    pub checkpoint: Bytes,
-    pub voids: Vec<u32>,
-    /// The transactions are these, one after another.
-    pub spans: Vec<Span>,
-    /// One for each slot, so that a restart need not read and hash the transactions.
-    pub ids: Vec<ShortId>,
-    /// A batch of version 2 has none.
-    pub parts: Trailing<Vec<Part>>,
-}
-
-codec_of_fields!(BatchMetadata { header, checkpoint, voids, spans, ids, parts });
 
 /// A last field that takes no bytes if it is absent, so that what was written before it is still read.
 #[derive(Default)]
@@ -173,40 +175,3 @@ impl<T: Codec> Codec for Trailing<T> {
     }
 }
 
-impl BatchMetadata {
-    /// `None` unless `ranges` lie within `data`, and are as long as the batch's transactions.
-    pub fn new(batch: &UncertifiedBatch, ranges: &[Range<usize>], data: Extent) -> Option<Self> {
-        let within =
-            |range: &Range<usize>| range.start <= range.end && range.end <= data.len as usize;
-        let fits = ranges.iter().all(within)
-            && ranges.iter().map(Range::len).sum::<usize>() == batch.entries.bytes();
-        let span = |range: &Range<usize>| Span {
-            start: codec::length(range.start),
-            end: codec::length(range.end),
-        };
-        fits.then(|| Self {
-            header: batch.header.clone(),
-            checkpoint: batch.checkpoint.clone(),
-            voids: batch.entries.voids().to_vec(),
-            spans: ranges.iter().map(span).collect(),
-            ids: batch.entries.slots().map(|tx| ShortId::of(tx.id())).collect(),
-            parts: Trailing(batch.entries.parts().map(<[_]>::to_vec)),
-        })
-    }
-
-    /// Appends the transactions, given the data blob. `None` if it is too short.
-    pub fn write_transactions(&self, data: &[u8], out: &mut Vec<u8>) -> Option<()> {
-        out.reserve(data.len());
-        for span in &self.spans {
-            out.extend_from_slice(data.get(span.start as usize..span.end as usize)?);
-        }
-        Some(())
-    }
-
-    /// As [`live_ids`].
-    pub fn live_ids(&self) -> impl Iterator<Item = (ShortId, u64)> {
-        let live =
-            (0u32..).zip(&self.ids).filter(|(slot, _)| self.voids.binary_search(slot).is_err());
-        live.map(|(slot, id)| (*id, self.header.first_index.saturating_add(slot.into())))
-    }
-}

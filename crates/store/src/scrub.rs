@@ -96,8 +96,8 @@ impl Scrubber {
     }
 
     fn read(&self, height: Height) -> Result<u64, Error> {
-        let bytes = self.log.read(height, |stored| self.log.batch_bytes(stored))?;
-        Ok(LEAST_BATCH_BYTES.max(bytes.map_or(0, |it| it.len() as u64)))
+        let bytes = self.log.read(height, |stored| self.log.check(stored))?;
+        Ok(LEAST_BATCH_BYTES.max(bytes.unwrap_or(0)))
     }
 
     /// A sector that fails twice may never be read again, so a second copy of its batch is fetched.

@@ -2,7 +2,7 @@
 
 use larkspur_proof::{Digest, Height, codec_of_fields};
 
-use crate::record::{BatchRef, BodyRef, CertifiedRef, RecordRef};
+use crate::record::{BatchRef, BodyRef, CertifiedRef, LaterRef, RecordRef, Trailing};
 
 /// The records that still wait for a later one. The protocol bounds how many there are.
 #[derive(Clone, Default)]
@@ -33,6 +33,7 @@ impl Tail {
                 self.uncertified.retain(|batch| batch.info.height > self.certified);
                 self.bodies.retain(|body| body.height > self.certified);
             }
+            RecordRef::Later(_) => {}
         }
     }
 
@@ -59,6 +60,8 @@ pub struct Preamble {
     /// The index of the file before: the batches whose certificates are in it.
     pub index: Vec<CertifiedRef>,
     pub tail: Tail,
+    /// The payloads in that file which came after their batches, if it has any.
+    pub later: Trailing<Vec<LaterRef>>,
 }
 
-codec_of_fields!(Preamble { index, tail });
+codec_of_fields!(Preamble { index, tail, later });

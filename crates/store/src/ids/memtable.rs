@@ -6,10 +6,12 @@
 
 use std::{
     collections::BTreeMap,
+    hash::{BuildHasher, RandomState},
     sync::{Mutex, MutexGuard},
 };
 
 use hashbrown::{HashTable, hash_table::Entry};
+use larkspur_proof::TxId;
 
 use super::watermark::{BUCKET_MS, Watermark};
 use crate::{error::NO_PANIC, record::ShortId};
@@ -39,10 +41,23 @@ pub struct Slot {
     pub index: u64,
 }
 
+/// What is kept under an id's [`Key`].
+#[derive(Clone, Copy)]
+pub struct Value {
+    pub index: u64,
+    /// A keyed hash of all of the id, for signed order (S6). The key never leaves this process, so
+    /// another id passes for this one with a chance of 2^-64. The id itself would double the table.
+    fingerprint: u64,
+}
+
 pub struct Memtable {
     multiplier: u128,
+    fingerprints: RandomState,
     shards: Vec<Padded>,
 }
+
+/// Ids, each with its key and an item of the caller's.
+type Keyed<T> = Vec<(ShortId, Key, T)>;
 
 /// A cache line to itself, so that threads in different shards do not slow each other.
 #[derive(Default)]
@@ -52,7 +67,7 @@ struct Padded(Mutex<Shard>);
 impl Memtable {
     pub fn new(seed: u128) -> Self {
         let shards = (0..1 << SHARD_BITS).map(|_| Padded::default()).collect();
-        Self { multiplier: seed | 1, shards }
+        Self { multiplier: seed | 1, fingerprints: RandomState::new(), shards }
     }
 
     pub fn key(&self, id: ShortId) -> Key {
@@ -63,30 +78,45 @@ impl Memtable {
         }
     }
 
+    /// What to insert for an id that has this running index.
+    pub fn entry(&self, id: &TxId, index: u64) -> (ShortId, Value) {
+        // The key has the first half of the hash.
+        let rest = u128::from_ne_bytes(id.hash().0.as_chunks().0[1]);
+        let fingerprint = self.fingerprints.hash_one((id.expiry_ms(), rest));
+        (ShortId::of(id), Value { index, fingerprint })
+    }
+
+    /// Whether it has this very id, and not only one that the duplicate check takes for it.
+    pub fn has_whole(&self, id: &TxId) -> bool {
+        let (id, Value { fingerprint, .. }) = self.entry(id, 0);
+        let key = self.key(id);
+        self.shard(key).value(key).is_some_and(|it| it.fingerprint == fingerprint)
+    }
+
     pub fn shard(&self, key: Key) -> MutexGuard<'_, Shard> {
         self.shards[key.shard()].0.lock().expect(NO_PANIC)
     }
 
     /// Inserts many ids.
-    pub fn extend(&self, ids: impl Iterator<Item = (ShortId, u64)>) {
-        for (mut shard, slots) in self.by_shard(ids) {
-            for (_, Slot { key, index }) in slots {
-                shard.insert(key, index);
+    pub fn extend(&self, ids: impl Iterator<Item = (TxId, u64)>) {
+        for (mut shard, slots) in self.by_shard(ids.map(|(id, index)| self.entry(&id, index))) {
+            for (_, key, value) in slots {
+                shard.insert(key, value);
             }
         }
     }
 
     /// Locks each shard in turn, with those of `ids` that belong in it. Going a shard at a time
     /// spares both the locks and the cache.
-    pub fn by_shard(
+    pub fn by_shard<T>(
         &self,
-        ids: impl Iterator<Item = (ShortId, u64)>,
-    ) -> impl Iterator<Item = (MutexGuard<'_, Shard>, Vec<(ShortId, Slot)>)> {
+        ids: impl Iterator<Item = (ShortId, T)>,
+    ) -> impl Iterator<Item = (MutexGuard<'_, Shard>, Keyed<T>)> {
         let each = 2 * ids.size_hint().1.unwrap_or(0) / self.shards.len();
         let mut by_shard = Vec::from_iter(self.shards.iter().map(|_| Vec::with_capacity(each)));
-        for (id, index) in ids {
+        for (id, item) in ids {
             let key = self.key(id);
-            by_shard[key.shard()].push((id, Slot { key, index }));
+            by_shard[key.shard()].push((id, key, item));
         }
         self.shards().zip(by_shard)
     }
@@ -97,8 +127,8 @@ impl Memtable {
     }
 }
 
-/// From scrambled hash to running index.
-type Table = HashTable<([u64; 2], u64)>;
+/// By scrambled hash.
+type Table = HashTable<([u64; 2], Value)>;
 
 #[derive(Default)]
 pub struct Shard {
@@ -111,13 +141,17 @@ fn table_hash([high, low]: [u64; 2]) -> u64 {
 }
 
 impl Shard {
-    pub fn get(&self, Key { scrambled, bucket }: Key) -> Option<u64> {
+    pub fn get(&self, key: Key) -> Option<u64> {
+        self.value(key).map(|value| value.index)
+    }
+
+    fn value(&self, Key { scrambled, bucket }: Key) -> Option<Value> {
         let table = self.buckets.get(&bucket)?;
         table.find(table_hash(scrambled), |entry| entry.0 == scrambled).map(|entry| entry.1)
     }
 
     /// Says whether the key was new.
-    pub fn insert(&mut self, Key { scrambled, bucket }: Key, index: u64) -> bool {
+    pub fn insert(&mut self, Key { scrambled, bucket }: Key, value: Value) -> bool {
         // Under a steady load, the next second gets as many ids as the last, and its table need not grow.
         if let Some((&last, table)) = self.buckets.last_key_value()
             && last + 1 == bucket
@@ -125,13 +159,13 @@ impl Shard {
             self.buckets.insert(bucket, Table::with_capacity(table.len()));
         }
         let table = self.buckets.entry(bucket).or_default();
-        let same = |entry: &([u64; 2], u64)| entry.0 == scrambled;
+        let same = |entry: &([u64; 2], Value)| entry.0 == scrambled;
         let Entry::Vacant(vacant) =
             table.entry(table_hash(scrambled), same, |entry| table_hash(entry.0))
         else {
             return false;
         };
-        vacant.insert((scrambled, index));
+        vacant.insert((scrambled, value));
         true
     }
 
@@ -154,7 +188,7 @@ impl Shard {
         let slots = self.buckets.range(..watermark.end_bucket()).flat_map(|(&bucket, table)| {
             table
                 .iter()
-                .map(move |&(scrambled, index)| Slot { key: Key { scrambled, bucket }, index })
+                .map(move |&(scrambled, Value { index, .. })| Slot { key: Key { scrambled, bucket }, index })
         });
         slots.filter(|slot| slot.index < watermark.end_index).collect()
     }
@@ -163,7 +197,7 @@ impl Shard {
     pub fn evict(&mut self, watermark: Watermark) {
         self.buckets.retain(|&bucket, table| {
             if bucket < watermark.end_bucket() {
-                table.retain(|entry| entry.1 >= watermark.end_index);
+                table.retain(|entry| entry.1.index >= watermark.end_index);
             }
             !table.is_empty()
         });

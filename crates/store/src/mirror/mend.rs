@@ -85,6 +85,7 @@ fn wanted_parts(
         RecordRef::Body(body) => vec![body.bytes],
         RecordRef::Batch(batch) => vec![batch.metadata, batch.data],
         RecordRef::Certified(certified) => vec![certified.certificate],
+        RecordRef::Later(later) => vec![later.bytes],
     });
     let wanted = blobs.filter(|it| it.file == start.file).filter_map(|blob| {
         let part = blob.offset as usize..blob.offset as usize + blob.len as usize;

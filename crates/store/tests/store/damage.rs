@@ -11,20 +11,20 @@ use proptest::{collection::vec, prelude::*, sample::Index};
 use crate::{model::*, support::*};
 
 #[derive(Clone, Copy, Debug)]
-enum Harm {
+pub enum Harm {
     Flip(u8),
     ZeroBlock,
     Truncate,
     Delete,
 }
 
-fn harm() -> impl Strategy<Value = Harm> {
+pub fn harm() -> impl Strategy<Value = Harm> {
     use Harm::*;
     prop_oneof![(0..8_u8).prop_map(Flip), Just(ZeroBlock), Just(Truncate), Just(Delete)]
 }
 
 /// Harms one file that holds anything, and returns its name.
-fn inflict(disk: &Disk, (harm, file, at): (Harm, Index, Index)) -> String {
+pub fn inflict(disk: &Disk, (harm, file, at): (Harm, Index, Index)) -> String {
     let mut files = disk.contents();
     files.retain(|(bytes, _)| bytes.iter().any(|&byte| byte != 0));
     let (bytes, path) = file.get(&files);

@@ -12,6 +12,7 @@ mod misplaced;
 mod model;
 mod openings;
 mod outline;
+mod parts;
 mod presence;
 mod pruning;
 mod safety;

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use larkspur_proof::Height;
+use larkspur_proof::{Height, TxId};
 use rangemap::RangeSet;
 
 use super::{Flushed, Ids, Run, Slot, Watermark, covers};
@@ -20,7 +20,7 @@ const MAX_BATCHES: usize = 4_096;
 const MAX_IDS: usize = 1 << 18;
 
 /// An id, and its running index.
-type Indexed = (ShortId, u64);
+type Indexed = (TxId, u64);
 
 impl Ids {
     /// Puts the ids of some repaired batches where they would be if those had never been lost.
@@ -45,8 +45,9 @@ impl Ids {
         self.adopt(manifest.flushed.clone());
         drop(rebuilding);
         // A claim holds its shard through all its looks, so it cannot miss an id in both places.
-        for (_shard, slots) in self.0.memtable.by_shard(ids.into_iter()) {
-            slots.iter().for_each(|(_, it)| self.0.excluded.shard(it.key).remove(it.key));
+        let ids = ids.iter().map(|(id, _)| (ShortId::of(id), ()));
+        for (_shard, slots) in self.0.memtable.by_shard(ids) {
+            slots.iter().for_each(|&(_, key, ())| self.0.excluded.shard(key).remove(key));
         }
         Ok(())
     }
@@ -74,7 +75,7 @@ impl Ids {
         let mut by_run = BTreeMap::<_, Vec<_>>::new();
         for &(id, index) in ids.iter().filter(|&&id| covers(flushed.watermark, id)) {
             let place = flushed.runs.partition_point(|run| !covers(run.to, (id, index)));
-            by_run.entry(place).or_default().push(Slot { key: self.0.memtable.key(id), index });
+            by_run.entry(place).or_default().push(Slot { key: self.0.memtable.key(ShortId::of(&id)), index });
         }
         by_run
     }

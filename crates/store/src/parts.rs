@@ -1,0 +1,156 @@
+//! Reading a batch part by part, whether its parts are whole or bare (W26).
+
+use bytes::Bytes;
+use larkspur_chain::{PartialBatch, WholePart};
+use larkspur_proof::{Batch, Height, codec::Codec};
+
+use crate::{
+    error::Error,
+    log::{Log, Stored},
+    reader::Reader,
+    metadata::{BatchMetadata, Slots, StoredPart},
+    record::{BatchRef, CertifiedRef, LaterParts},
+};
+
+/// These work on any batch, whatever the store lacks of it. [`Reader::batch`] and
+/// [`Reader::batch_bytes`] fail with [`Error::HeldElsewhere`] if a part is bare.
+impl Reader {
+    /// The encoding of the [`PartialBatch`] at `height` with every part bare. It hashes nothing, and
+    /// reads no payload unless the batch has forced slots, was repaired, or is from before version 8.
+    pub fn bare_bytes(&self, height: Height) -> Result<Option<Bytes>, Error> {
+        self.0.read(height, |stored| self.0.bare_bytes(stored))
+    }
+
+    /// All that is here of the batch at `height`, checked against its header.
+    pub fn partial_batch(&self, height: Height) -> Result<Option<PartialBatch>, Error> {
+        self.0.read(height, |stored| self.0.partial_batch(stored))
+    }
+
+    /// The parts of that batch which are whole here, by rising number. It hashes nothing.
+    pub fn whole_parts(&self, height: Height) -> Result<Option<Vec<WholePart>>, Error> {
+        self.0.read(height, |stored| self.0.whole_parts(stored))
+    }
+
+    /// Their numbers alone. It reads no payload but those that came after the batch.
+    pub fn whole_part_numbers(&self, height: Height) -> Result<Option<Vec<u32>>, Error> {
+        self.0.read(height, |stored| self.0.whole_part_numbers(stored))
+    }
+}
+
+/// The payloads that a store has of one batch.
+pub struct Held {
+    /// The transactions that belong to no part.
+    leading: Bytes,
+    parts: Vec<Option<WholePart>>,
+}
+
+impl Held {
+    /// Appends the batch's encoding after its certified header. `None` if a part is bare.
+    pub fn write_batch(self, metadata: &BatchMetadata, out: &mut Vec<u8>) -> Option<()> {
+        let parts: Vec<_> = self.parts.into_iter().collect::<Option<_>>()?;
+        let fronts = Vec::from_iter(parts.iter().map(|part| part.front.clone()));
+        Batch::write_front(&metadata.checkpoint, &metadata.voids, Some(&fronts), out);
+        out.extend_from_slice(&self.leading);
+        parts.iter().for_each(|part| out.extend_from_slice(&part.transactions));
+        Some(())
+    }
+}
+
+impl Log {
+    /// The batch's record, if that says where each part is. Any other batch is whole.
+    fn by_parts(&self, stored: &Stored) -> Result<Option<(CertifiedRef, BatchMetadata)>, Error> {
+        let Stored::InLog(certified) = stored else { return Ok(None) };
+        let metadata = self.metadata(&certified.batch)?;
+        Ok(matches!(metadata.slots, Slots::Full { .. }).then_some((*certified, metadata)))
+    }
+
+    fn bare_bytes(&self, stored: &Stored) -> Result<Bytes, Error> {
+        match self.by_parts(stored)? {
+            Some((certified, metadata)) => self.encode_bare(&certified, &metadata),
+            None => Ok(PartialBatch::bare(&self.batch(stored)?).to_bytes().into()),
+        }
+    }
+
+    fn encode_bare(&self, at: &CertifiedRef, metadata: &BatchMetadata) -> Result<Bytes, Error> {
+        let Slots::Full { ids, parts } = &metadata.slots else { unreachable!("it has parts' places") };
+        let has_leading = metadata.header.forced > 0 || parts.is_none();
+        let leading = has_leading.then(|| self.in_record(&at.batch, metadata)).transpose()?;
+        let leading = leading.map(|held| held.leading).unwrap_or_default();
+        let parts = parts.as_ref().map(|all| Vec::from_iter(all.iter().map(|it| it.bare.clone())));
+        let mut out = self.blob(at.certificate)?.to_vec();
+        let front = (&metadata.checkpoint, &metadata.voids[..], parts.as_deref());
+        PartialBatch::write_bare(front, (&leading, ids), &mut out);
+        Ok(out.into())
+    }
+
+    pub fn partial_batch(&self, stored: &Stored) -> Result<PartialBatch, Error> {
+        let Some((at, metadata)) = self.by_parts(stored)? else {
+            return Ok(PartialBatch::whole(&self.batch(stored)?));
+        };
+        let bare = self.encode_bare(&at, &metadata)?;
+        let mut batch: PartialBatch = self.decode(at.batch.metadata.file, bare)?;
+        for part in self.held(&at.batch, &metadata)?.parts.iter().flatten() {
+            batch.fill(part).map_err(|error| self.damaged(error))?;
+        }
+        Ok(batch)
+    }
+
+    fn whole_parts(&self, stored: &Stored) -> Result<Vec<WholePart>, Error> {
+        Ok(match self.by_parts(stored)? {
+            Some((at, it)) => self.held(&at.batch, &it)?.parts.into_iter().flatten().collect(),
+            None => PartialBatch::whole(&self.batch(stored)?).whole_parts().collect(),
+        })
+    }
+
+    fn whole_part_numbers(&self, stored: &Stored) -> Result<Vec<u32>, Error> {
+        let Some((_, metadata)) = self.by_parts(stored)? else {
+            return Ok(self.whole_parts(stored)?.iter().map(|part| part.number).collect());
+        };
+        let mut are_whole = Vec::from_iter(metadata.parts().iter().map(|it| it.whole.is_some()));
+        for part in self.later_parts(&metadata)? {
+            are_whole.get_mut(part.number as usize).into_iter().for_each(|is| *is = true);
+        }
+        Ok((0..).zip(are_whole).filter_map(|(number, is)| is.then_some(number)).collect())
+    }
+
+    /// The payloads in the batch's own record, and those that came later.
+    pub fn held(&self, batch: &BatchRef, metadata: &BatchMetadata) -> Result<Held, Error> {
+        let mut held = self.in_record(batch, metadata)?;
+        for part in self.later_parts(metadata)? {
+            if let Some(place) = held.parts.get_mut(part.number as usize) {
+                place.get_or_insert(part);
+            }
+        }
+        Ok(held)
+    }
+
+    fn in_record(&self, batch: &BatchRef, metadata: &BatchMetadata) -> Result<Held, Error> {
+        let mut bytes = Vec::new();
+        self.transactions(batch, metadata, &mut bytes)?;
+        let (mut rest, mut parts) = (Bytes::from(bytes), Vec::new());
+        for (number, StoredPart { whole, .. }) in metadata.parts().iter().enumerate().rev() {
+            let part = whole.as_ref().map(|whole| {
+                let start = rest.len().checked_sub(whole.bytes as usize);
+                let start = start.ok_or_else(|| self.damaged("a part reaches outside its batch"))?;
+                let (number, front) = (number as u32, whole.front.clone());
+                Ok::<_, Error>(WholePart { number, front, transactions: rest.split_off(start) })
+            });
+            parts.push(part.transpose()?);
+        }
+        parts.reverse();
+        Ok(Held { leading: rest, parts })
+    }
+
+    fn later_parts(&self, metadata: &BatchMetadata) -> Result<Vec<WholePart>, Error> {
+        if !metadata.has_bare_part() {
+            return Ok(Vec::new());
+        }
+        let extents = self.catalog().later_parts.of(metadata.header.height);
+        let (digest, mut parts) = (metadata.header.digest(), Vec::new());
+        for extent in extents {
+            let later: LaterParts = self.value(extent)?;
+            parts.extend(later.parts.into_iter().filter(|_| later.header == digest));
+        }
+        Ok(parts)
+    }
+}
