@@ -8,7 +8,7 @@ use larkspur_proof::{
     merkle::{self, Tree},
 };
 
-use crate::{BareEntries, BlockId, Contents, Source, hashing::hash_all};
+use crate::{BareEntries, BlockId, Contents, Source, bundle_version::Version, hashing::hash_all};
 
 /// Which of a block's transactions have slots.
 #[derive(Clone, Copy)]
@@ -42,8 +42,8 @@ impl<'a> Assembly<'a> {
                 parts.push(BarePart { selection, signatures: manifest.signatures() });
             }
         }
-        // The batch's version (S7): it is 3 if the block has a bundle of version 2.
-        let has_parts = self.contents.manifests().any(|manifest| manifest.names_its_bundle());
+        // The batch's version (S7): it is 3 if the block has a bundle after version 1.
+        let has_parts = self.contents.manifests().any(|manifest| manifest.version() > Version::V1);
         let tree = Tree::hashed_by(leaves, hash_all);
         BareEntries::with_tree(ids, voids, has_parts.then_some(parts), tree)
     }

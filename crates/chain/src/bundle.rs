@@ -4,22 +4,17 @@ use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use larkspur_proof::{
-    Digest, Domain, Error, Hasher, MemberId, Part, SharedSlots, Signature, Transaction,
+    Digest, Error, MemberId, Part, SharedSlots, Signature, Transaction,
     codec::{self, Codec},
     codec_of_fields,
 };
 
 use crate::{
     Lane, Load, Manifest, Statement,
+    bundle_version::Version,
     manifest::{TOO_LARGE, read_bounded},
     rules::BLOCK_BUNDLES,
 };
-
-const V1_CONTENTS_DOMAIN: Domain = Domain::new("larkspur/bundle-contents/v1");
-
-/// It follows the cursor. Version 1 has a zero there, which is the top byte of its count. That is
-/// still read because a disk may hold blocks that name it, and that have early certificates (S7).
-const VERSION: u8 = 2;
 
 const _: () = assert!(Load::BUNDLE_LIMIT.transactions <= Part::MAX_COUNT);
 const _: () = assert!(BLOCK_BUNDLES <= Part::MAX_IN_BATCH);
@@ -89,10 +84,10 @@ impl Bundle {
         let mut bytes = Vec::with_capacity(size + Self::OVERHEAD_BYTES);
         lane.write(&mut bytes);
         cursor.write(&mut bytes);
-        VERSION.write(&mut bytes);
+        Version::CURRENT.write(&mut bytes);
         codec::write_list(transactions, &mut bytes);
         let head_bytes = bytes.len() - size;
-        let manifest = Arc::new(Manifest::of((lane, cursor), transactions, sign));
+        let manifest = Arc::new(Manifest::of(Version::CURRENT, (lane, cursor), transactions, sign));
         assert!(manifest.name().load.fits(Load::BUNDLE_LIMIT), "the caller keeps to the limit");
         let (_, _, signature) = manifest.authorship();
         signature.write(&mut bytes);
@@ -128,11 +123,6 @@ impl Bundle {
         self.manifest.authorship()
     }
 
-    /// False for version 1, which no member makes any more.
-    pub fn is_named_by_manifest(&self) -> bool {
-        self.manifest.names_its_bundle()
-    }
-
     /// All that sequencing reads of it.
     pub fn manifest(&self) -> &Arc<Manifest> {
         &self.manifest
@@ -149,15 +139,13 @@ impl Bundle {
     }
 }
 
-fn v1_contents_digest(lane: Lane, cursor: Cursor, transactions: &[Transaction]) -> Digest {
-    let mut hasher = Hasher::new(V1_CONTENTS_DOMAIN);
-    hasher.update(&[lane.0]);
-    hasher.update(&cursor.to_bytes());
-    for transaction in transactions {
-        hasher.update(&transaction.id().hash().0);
-        hasher.update(&transaction.signature().0);
+#[cfg(test)]
+impl Bundle {
+    pub(crate) fn as_version_2(&self) -> Self {
+        let mut bytes = self.bytes.to_vec();
+        bytes[1 + 16] = 2;
+        Self::from_bytes(bytes).expect("the layout is the same")
     }
-    hasher.finish()
 }
 
 impl Codec for Bundle {
@@ -168,21 +156,13 @@ impl Codec for Bundle {
     fn read(input: &mut Bytes) -> Result<Self, Error> {
         let mut bytes = input.clone();
         let (lane, cursor) = (Lane::read(input)?, Cursor::read(input)?);
-        let is_named_by_manifest = input.first() != Some(&0);
-        if is_named_by_manifest {
-            codec::expect_version(input, "the bundle", VERSION)?;
-        }
+        let version = Version::read(input)?;
         let (transactions, signature) = (read_bounded(input)?, Signature::read(input)?);
         bytes.truncate(bytes.len() - input.len());
         if !transactions.iter().map(Load::of).sum::<Load>().fits(Load::BUNDLE_LIMIT) {
             return Err(TOO_LARGE);
         }
-        let manifest = if is_named_by_manifest {
-            Manifest::of((lane, cursor), &transactions, |_| signature)
-        } else {
-            let contents = v1_contents_digest(lane, cursor, &transactions);
-            Manifest::of_version_1((lane, cursor), &transactions, (contents, signature))
-        };
+        let manifest = Manifest::of(version, (lane, cursor), &transactions, |_| signature);
         Ok(Self { manifest: Arc::new(manifest), transactions: Arc::new(transactions), bytes })
     }
 }
@@ -225,12 +205,19 @@ mod tests {
         assert_eq!(Bundle::from_bytes(bulk.bytes().clone()).unwrap(), bulk);
     }
 
+    /// Otherwise whoever relays a bundle could have it sequenced by an older version's rules.
+    #[test]
+    fn a_signature_covers_the_version() {
+        assert_ne!(bundle().authorship().1, bundle().as_version_2().authorship().1);
+    }
+
     /// Blocks on disk hold such names, so this must never change.
     #[test]
     fn the_name_is_pinned() {
         assert_eq!(
-            bundle().name().digest.to_string(),
+            bundle().as_version_2().name().digest.to_string(),
             "ad8c24f5ec5038d1eba9ede60ec5e7dd84a897aec1309e410638d68ec686d238"
         );
+        assert_eq!(bundle().name().digest.to_string(), "95884749abd5d701b8091135d53c11a605d0d46800aa29ee8bcbdb617f62b743");
     }
 }

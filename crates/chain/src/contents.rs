@@ -71,7 +71,7 @@ impl Contents {
 
     /// The same for a manifest, in a place that is empty. Its bundle may still follow.
     pub fn fill_manifest(&mut self, place: usize, manifest: &Arc<Manifest>) -> bool {
-        let is_named = self.block.bundles[place] == *manifest.name() && manifest.names_its_bundle();
+        let is_named = self.block.bundles[place] == *manifest.name() && manifest.is_current();
         let fits = is_named && self.places[place].manifest().is_none();
         if fits {
             self.missing_manifests -= 1;

@@ -12,7 +12,7 @@
 //! | `header_chain.rs` | which header may come next, for members, followers and the ledger alike | C5, G3 |
 //! | `slots.rs` | what a certified batch may hold, for followers and the ledger alike | G4, G5 |
 //! | `derive.rs`, `claims.rs` | what a block becomes | S1 to S6 |
-//! | `manifest.rs`, `assembly.rs`, `bare.rs` | what sequencing reads of a bundle, and the batch's version | M1, S7 |
+//! | `manifest.rs`, `bundle_version.rs`, `assembly.rs`, `bare.rs` | what sequencing reads of a bundle, and the batch's version | M1, S7 |
 //! | `partial.rs` | how a batch is proved without some of its payloads | M2, M3 |
 //! | `log.rs` | how the log grows, and which certified batches are accepted | S5, C5 |
 //! | `bound.rs` | which batches a member needs | R18 |
@@ -25,6 +25,7 @@ mod bare;
 mod block;
 mod bound;
 mod bundle;
+mod bundle_version;
 mod checkpoint;
 mod claims;
 mod contents;

@@ -3,16 +3,12 @@
 
 use bytes::Bytes;
 use larkspur_proof::{
-    Digest, Domain, Error, MemberId, NetworkId, Part, Signature, Transaction, TxId,
+    Digest, Error, MemberId, NetworkId, Part, Signature, Transaction, TxId,
     codec::{self, Codec},
     codec_of_fields, merkle,
 };
 
-use crate::{BundleRef, Cursor, Lane, Load, Statement, hashing::hash_all};
-
-const DOMAIN: Domain = Domain::new("larkspur/manifest/v1");
-const BUNDLE_DOMAIN: Domain = Domain::new("larkspur/bundle/v2");
-const V1_BUNDLE_DOMAIN: Domain = Domain::new("larkspur/bundle/v1");
+use crate::{BundleRef, Cursor, Lane, Load, Statement, bundle_version::Version, hashing::hash_all};
 
 pub(crate) const TOO_LARGE: Error = Error::Malformed("the bundle is too large");
 
@@ -161,7 +157,7 @@ pub(crate) fn read_bounded<T: Codec>(input: &mut Bytes) -> Result<Vec<T>, Error>
 #[derive(Debug, PartialEq, Eq)]
 pub struct Manifest {
     name: BundleRef,
-    names_its_bundle: bool,
+    version: Version,
     /// What its member signs.
     contents: Digest,
     signature: Signature,
@@ -171,42 +167,29 @@ pub struct Manifest {
 }
 
 impl Manifest {
-    /// That of a bundle of version 2. `sign` is given what the lane's member signs.
+    /// That of a bundle of these transactions. `sign` is given what the lane's member signs.
     pub(crate) fn of(
-        (lane, cursor): (Lane, Cursor),
+        version: Version,
+        place: (Lane, Cursor),
         transactions: &[Transaction],
         sign: impl FnOnce(Statement) -> Signature,
     ) -> Self {
-        Self::signed((lane, cursor), Listing::of(transactions), sign)
-    }
-
-    /// That of a bundle of version 1, whose member signed `contents` (S7).
-    pub(crate) fn of_version_1(
-        place: (Lane, Cursor),
-        transactions: &[Transaction],
-        (contents, signature): (Digest, Signature),
-    ) -> Self {
-        let manifest = Self::of(place, transactions, |_| signature);
-        let digest = bundle_digest(V1_BUNDLE_DOMAIN, contents, signature);
-        let name = BundleRef { digest, ..manifest.name };
-        Self { name, names_its_bundle: false, contents, ..manifest }
+        let listing = Listing::of(transactions);
+        let contents = version.contents_digest(place, &listing, transactions);
+        Self::signed(version, place, listing, (contents, sign(Statement::Bundle(contents))))
     }
 
     fn signed(
+        version: Version,
         (lane, cursor): (Lane, Cursor),
         listing: Listing,
-        sign: impl FnOnce(Statement) -> Signature,
+        (contents, signature): (Digest, Signature),
     ) -> Self {
-        let mut bytes = lane.to_bytes();
-        cursor.write(&mut bytes);
-        listing.write(&mut bytes);
-        let contents = DOMAIN.hash(&bytes);
-        let signature = sign(Statement::Bundle(contents));
-        let digest = bundle_digest(BUNDLE_DOMAIN, contents, signature);
+        let digest = version.bundle_digest(contents, signature);
         let name = BundleRef { lane, cursor, digest, load: listing.load() };
         let ids = listing.items.iter().map(|item| merkle::entry_message(&item.id));
         let leaves = hash_all(&Vec::from_iter(ids));
-        Self { name, names_its_bundle: true, contents, signature, listing, leaves }
+        Self { name, version, contents, signature, listing, leaves }
     }
 
     /// How a block names its bundle.
@@ -219,9 +202,13 @@ impl Manifest {
         (self.name.lane.member(), Statement::Bundle(self.contents), self.signature)
     }
 
-    /// False for a bundle of version 1, for which its manifest cannot stand in.
-    pub fn names_its_bundle(&self) -> bool {
-        self.names_its_bundle
+    /// Whether its bundle is of the version that members make (S7). Only such a manifest can be sent.
+    pub fn is_current(&self) -> bool {
+        self.version == Version::CURRENT
+    }
+
+    pub(crate) fn version(&self) -> Version {
+        self.version
     }
 
     /// The ids of its bundle's transactions, in order.
@@ -248,10 +235,6 @@ impl Manifest {
     }
 }
 
-fn bundle_digest(domain: Domain, contents: Digest, signature: Signature) -> Digest {
-    domain.hash(&[&contents.0[..], &signature.0].concat())
-}
-
 impl Codec for Manifest {
     fn write(&self, out: &mut Vec<u8>) {
         self.name.lane.write(out);
@@ -263,7 +246,8 @@ impl Codec for Manifest {
     fn read(input: &mut Bytes) -> Result<Self, Error> {
         let place = (Codec::read(input)?, Codec::read(input)?);
         let (listing, signature) = (Listing::read(input)?, Signature::read(input)?);
-        Ok(Self::signed(place, listing, |_| signature))
+        let contents = Version::CURRENT.contents_digest(place, &listing, &[]);
+        Ok(Self::signed(Version::CURRENT, place, listing, (contents, signature)))
     }
 }
 
@@ -290,7 +274,7 @@ mod tests {
     }
 
     fn manifest(transactions: &[Transaction]) -> Manifest {
-        Manifest::of(Default::default(), transactions, |_| Signature([5; _]))
+        Manifest::of(Version::CURRENT, Default::default(), transactions, |_| Signature([5; _]))
     }
 
     #[test]

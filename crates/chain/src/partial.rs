@@ -118,7 +118,8 @@ impl PartialBatch {
     pub fn slot(&self, entry: u32) -> Option<&Transaction> {
         let entry = entry as usize;
         self.leading.get(entry).or_else(|| {
-            let (slots, held) = self.parts.get(self.parts.partition_point(|it| it.0.end <= entry))?;
+            let (slots, held) =
+                self.parts.get(self.parts.partition_point(|it| it.0.end <= entry))?;
             held.as_ref()?.transactions.get(entry - slots.start)
         })
     }
@@ -191,7 +192,11 @@ impl PartialBatch {
         let slots = sources.map(|it| SharedSlots { source: it.clone(), range: 0..it.len() });
         let fronts = parts.iter().map(|it| it.front.clone()).collect();
         let entries = self.entries.with_payloads(slots.collect(), fronts).into();
-        Some(Batch { certified: self.certified.clone(), checkpoint: self.checkpoint.clone(), entries })
+        Some(Batch {
+            certified: self.certified.clone(),
+            checkpoint: self.checkpoint.clone(),
+            entries,
+        })
     }
 
     /// Appends the encoding of a batch with only bare parts, but for its certified header, which comes
@@ -220,7 +225,8 @@ impl PartialBatch {
         let parts = bool::read(input)?
             .then(|| Selection::read_parts(header, input, |part: &BarePart| &part.selection))
             .transpose()?;
-        let leading = (0..leading_slots(header, parts.as_deref())).map(|_| Transaction::read(input));
+        let leading =
+            (0..leading_slots(header, parts.as_deref())).map(|_| Transaction::read(input));
         let leading = leading.collect::<Result<Vec<_>, _>>()?;
         let others = (header.count as usize).saturating_sub(leading.len());
         let others = codec::take(input, others * size_of::<TxId>())?;

@@ -184,7 +184,8 @@ fn bare_parts_with_a_duplicate_or_an_id_out_of_time_are_a_fork() {
     let (mut ahead, fixture) = (Member::new(), Fixture::new(4));
     let [first, second] = [0, 1].map(|salt| ahead.sequence(&[&[salt]]).0);
     let latest_ms = 2_000 + u64::from(fixture.committee.parameters().max_lifetime_ms);
-    let rows = [(1, 2_000, true), (1, 1_999, false), (1, latest_ms, true), (1, latest_ms + 1, false)];
+    let rows =
+        [(1, 2_000, true), (1, 1_999, false), (1, latest_ms, true), (1, latest_ms + 1, false)];
     for row @ (salt, expiry_ms, is_taken) in rows.into_iter().chain([(0, 9_000, false)]) {
         let entries = Entries::new(vec![fixture.transaction(salt, expiry_ms)], Vec::new());
         let mut log = fixture.log();

@@ -3,7 +3,7 @@
 use std::{cell::OnceCell, collections::BTreeMap, sync::Arc};
 
 use larkspur_chain::{
-    Block, BlockId, Body, Bundle, BundleRef, ChainState, Contents, Halt, View,
+    Block, BlockId, Body, Bundle, BundleRef, ChainState, Contents, Halt, Manifest, View,
     rules::{LOG_TIME_AHEAD_MS, LOG_TIME_BEHIND_MS},
 };
 use larkspur_proof::{Committee, Digest, Height, Inbox, MemberSet};
@@ -239,6 +239,8 @@ impl BlockTree {
         node.is_authentic()
             && (earliest_ms..=latest_ms).contains(&block.log_time_ms)
             && is_parent_durable
+            // A leader could otherwise have its own bundles sequenced by an older rule (S7).
+            && node.contents.manifests().all(Manifest::is_current)
     }
 
     /// The state after a linked block, if it was validated against `parent`. The root may since have

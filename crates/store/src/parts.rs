@@ -7,8 +7,8 @@ use larkspur_proof::{Batch, Height, codec::Codec};
 use crate::{
     error::Error,
     log::{Log, Stored},
-    reader::Reader,
     metadata::{BatchMetadata, Slots, StoredPart},
+    reader::Reader,
     record::{BatchRef, CertifiedRef, LaterParts},
 };
 
@@ -72,7 +72,9 @@ impl Log {
     }
 
     fn encode_bare(&self, at: &CertifiedRef, metadata: &BatchMetadata) -> Result<Bytes, Error> {
-        let Slots::Full { ids, parts } = &metadata.slots else { unreachable!("it has parts' places") };
+        let Slots::Full { ids, parts } = &metadata.slots else {
+            unreachable!("it has parts' places")
+        };
         let has_leading = metadata.header.forced > 0 || parts.is_none();
         let leading = has_leading.then(|| self.in_record(&at.batch, metadata)).transpose()?;
         let leading = leading.map(|held| held.leading).unwrap_or_default();
@@ -131,7 +133,8 @@ impl Log {
         for (number, StoredPart { whole, .. }) in metadata.parts().iter().enumerate().rev() {
             let part = whole.as_ref().map(|whole| {
                 let start = rest.len().checked_sub(whole.bytes as usize);
-                let start = start.ok_or_else(|| self.damaged("a part reaches outside its batch"))?;
+                let start =
+                    start.ok_or_else(|| self.damaged("a part reaches outside its batch"))?;
                 let (number, front) = (number as u32, whole.front.clone());
                 Ok::<_, Error>(WholePart { number, front, transactions: rest.split_off(start) })
             });

@@ -3,9 +3,7 @@
 use bytes::Bytes;
 use larkspur_chain::WholePart;
 use larkspur_proof::{
-    Digest, Entries, Error, Header, Height, Position, TxId,
-    codec::Codec,
-    codec_of_fields,
+    Digest, Entries, Error, Header, Height, Position, TxId, codec::Codec, codec_of_fields,
 };
 
 use crate::frame::Extent;
@@ -174,4 +172,3 @@ impl<T: Codec> Codec for Trailing<T> {
         (!input.is_empty()).then(|| T::read(input)).transpose().map(Self)
     }
 }
-

@@ -67,7 +67,7 @@ impl Mempool {
         if lane != Lane::light(from) || (load.transactions == 0 && cursor.sequence > 0) {
             return cx.blame(Misbehaviour::by(from, "an empty bundle, or one of another lane"));
         }
-        if !bundle.is_named_by_manifest() {
+        if !bundle.manifest().is_current() {
             return cx.blame(Misbehaviour::by(from, "a new bundle of an old version"));
         }
         self.bundle_seen_ms = Some(cx.clock.now_ms);

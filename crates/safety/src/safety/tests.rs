@@ -1,13 +1,17 @@
-//! The floor of a member whose log starts midway (R4).
+//! The floor of a member whose log starts midway (R4), and the bundles that it votes for (S7).
+
+use std::sync::Arc;
 
 use bytes::Bytes;
-use larkspur_chain::{ChainState, Checkpoint, IdIndex, IndexFailure, Recovered, RecoveryNonce};
+use larkspur_chain::{
+    Block, Bundle, ChainState, Checkpoint, Cursor, IdIndex, IndexFailure, Recovered, RecoveryNonce,
+};
 use larkspur_proof::{
-    Batch, Height, MemberId, TxId, codec::Codec, fixtures::Fixture, merkle::History,
+    Batch, Height, MemberId, Signature, TxId, codec::Codec, fixtures::Fixture, merkle::History,
 };
 use rand_chacha::{ChaCha20Rng, rand_core::SeedableRng};
 
-use crate::{Keys, Safety, SafetySetup, Verifier};
+use crate::{BlockTree, Keys, Safety, SafetySetup, Verifier};
 
 /// The log time of the first batch, and the second after the latest expiry that it allows.
 const START_MS: u64 = 1_500;
@@ -114,4 +118,35 @@ fn a_member_derives_nothing_up_to_the_floor_of_its_index() {
     let mut safety = start_with(NoIds(Height(5)), None, None);
     safety.join();
     assert_eq!([5, 6].map(|height| safety.may_derive(Height(height))), [false, true]);
+}
+
+/// Its ordered transactions could follow mistyped ids (S6, S7).
+#[test]
+fn a_block_that_names_a_bundle_of_an_older_version_gets_no_vote() {
+    let fixture = Fixture::new(4);
+    let root = Arc::new(ChainState::genesis(&fixture.committee));
+    let transactions = [fixture.transaction(0, 9_000)];
+    let made = Bundle::new(MemberId(0), Cursor::default(), &transactions, |_| Signature([0; _]));
+    for (version, is_votable) in [(3, true), (2, false)] {
+        let mut bytes = made.to_bytes();
+        bytes[1 + 16] = version;
+        let bundle = Arc::new(Bundle::from_bytes(bytes).unwrap());
+        let (views_ended, round, recovery_nonces, tc, plan) = Default::default();
+        let block = Arc::new(Block {
+            view: root.ballot.view_after(),
+            parent: root.ballot.block,
+            log_time_ms: 1_000,
+            bundles: vec![*bundle.name()],
+            views_ended,
+            round,
+            recovery_nonces,
+            tc,
+            plan,
+        });
+        let mut tree = BlockTree::new(fixture.committee.clone(), root.clone(), &[]).unwrap();
+        tree.insert(block.clone());
+        tree.fill(block.id(), |_| Some(&bundle), None);
+        assert_eq!(tree.link(block.id()), Ok(vec![block.id()]));
+        assert_eq!(tree.is_votable(block.id(), true, 1_000), is_votable);
+    }
 }

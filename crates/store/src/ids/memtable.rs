@@ -186,9 +186,10 @@ impl Shard {
 
     pub fn covered(&self, watermark: Watermark) -> Vec<Slot> {
         let slots = self.buckets.range(..watermark.end_bucket()).flat_map(|(&bucket, table)| {
-            table
-                .iter()
-                .map(move |&(scrambled, Value { index, .. })| Slot { key: Key { scrambled, bucket }, index })
+            table.iter().map(move |&(scrambled, Value { index, .. })| Slot {
+                key: Key { scrambled, bucket },
+                index,
+            })
         });
         slots.filter(|slot| slot.index < watermark.end_index).collect()
     }

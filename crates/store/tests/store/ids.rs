@@ -400,3 +400,36 @@ fn unknown_ids_hold_up_neither_later_ids_nor_runs_and_are_never_denied() {
     damage_runs(&disk);
     assert_known(&mut disk.open(), &batches);
 }
+
+/// Signed order (S6) asks only for ids that expire at or after log time.
+#[test]
+fn whole_ids_are_told_from_mistyped_ones_after_a_restart_and_after_a_repair() {
+    let mut log = FIXTURE.log();
+    let batches = [1, 2, 3].map(|salt| log.append(salt, vec![transaction(salt, 9_000)]));
+    let assert_told = |store: &Store| {
+        for (id, _) in batches.iter().flat_map(ids_of) {
+            for byte in [7, 24, 39] {
+                let mut mistyped = *id;
+                mistyped.0[byte] ^= 1;
+                assert_eq!(store.ids.are_known(&[id, &mistyped]), Ok(vec![true, true]));
+                assert_eq!(store.ids.are_known_whole(&[id, &mistyped]), Ok(vec![true, false]));
+            }
+        }
+    };
+    let disk = Disk::new();
+    let mut store = disk.open();
+    append(&mut store, &batches);
+    assert_told(&store);
+    drop(store);
+    assert_told(&disk.open());
+
+    let (first, lost) = (&batches[0], batches[0].entries.slot(0).unwrap());
+    disk.flip_in(&lost.id().0);
+    disk.flip_in(lost.bytes());
+    let store = disk.open();
+    assert!(store.ids.are_known_whole(&[lost.id()]).is_err());
+    assert!(store.writer.repairer().repair(first).unwrap());
+    assert_told(&store);
+    drop(store);
+    assert_told(&disk.open());
+}

@@ -19,3 +19,4 @@ mod safety;
 mod safety_faults;
 mod support;
 mod trees;
+mod version_7;

@@ -42,6 +42,7 @@ impl Disk {
                 assert!(follows, "C1: a batch does not follow the one written before it");
                 self.batches.push(batch);
             }
+            Record::PartialBatch(_) | Record::Parts(_) => panic!("C5: a batch was written in part"),
             Record::Certificate(certified) => {
                 let oldest = self.batches.get(self.certificates.len()).map(|it| &it.header);
                 assert_eq!(oldest, Some(&certified.header), "C3: a certificate is out of turn");

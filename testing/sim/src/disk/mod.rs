@@ -115,6 +115,10 @@ impl Disk {
                 }
                 self.uncertified.push_back(batch);
             }
+            Record::PartialBatch(batch) | Record::Parts(batch) => {
+                let height = batch.header().height;
+                return Promise::Contract.broken(format!("batch {height} was written in part"));
+            }
             Record::Certificate(certified) => {
                 let height = certified.header.height;
                 let batch = self.uncertified.pop_front_if(|batch| batch.header == certified.header);

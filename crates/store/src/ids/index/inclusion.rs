@@ -75,7 +75,10 @@ impl Ids {
         let mut by_run = BTreeMap::<_, Vec<_>>::new();
         for &(id, index) in ids.iter().filter(|&&id| covers(flushed.watermark, id)) {
             let place = flushed.runs.partition_point(|run| !covers(run.to, (id, index)));
-            by_run.entry(place).or_default().push(Slot { key: self.0.memtable.key(ShortId::of(&id)), index });
+            by_run
+                .entry(place)
+                .or_default()
+                .push(Slot { key: self.0.memtable.key(ShortId::of(&id)), index });
         }
         by_run
     }
