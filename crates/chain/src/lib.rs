@@ -13,7 +13,7 @@
 //! | `slots.rs` | what a certified batch may hold, for followers and the ledger alike | G4, G5 |
 //! | `derive.rs`, `claims.rs` | what a block becomes | S1 to S6 |
 //! | `manifest.rs`, `bundle_version.rs`, `assembly.rs`, `bare.rs` | what sequencing reads of a bundle, and the batch's version | M1, S7 |
-//! | `partial.rs` | how a batch is proved without some of its payloads | M2, M3 |
+//! | `partial.rs` | how a batch is proved without some of its payloads | S8, S9 |
 //! | `log.rs` | how the log grows, and which certified batches are accepted | S5, C5 |
 //! | `bound.rs` | which batches a member needs | R18 |
 //! | `checkpoint.rs`, `start.rs` | where a member with an empty disk may start | R4 |

@@ -1,4 +1,4 @@
-//! A certified batch of which some payloads are held elsewhere (M2).
+//! A certified batch of which some payloads are held elsewhere (S8).
 //!
 //! A batch of version 3 has a *part* for each bundle that its transactions came from. A *bare* part has
 //! only what the header commits to: which transactions have slots, their ids, and the hash of the
@@ -153,7 +153,7 @@ impl PartialBatch {
         is_taken.then_some(()).ok_or(OTHER_PART)
     }
 
-    /// Keeping payloads (M3): fills in each bare part that came from one of these bundles. A member
+    /// Keeping payloads (S9): fills in each bare part that came from one of these bundles. A member
     /// does this with its own block before it stores the batch, as the store then lets that block go.
     pub fn fill_from<'a>(&mut self, bundles: impl Iterator<Item = &'a Arc<Bundle>>) {
         let mut bundles = Vec::from_iter(bundles.map(|it| (it.manifest().signatures(), it)));

@@ -1,4 +1,4 @@
-//! Batches with bare parts (M2, M3).
+//! Batches with bare parts (S8, S9).
 
 use std::{
     collections::BTreeSet,

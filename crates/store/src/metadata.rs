@@ -31,10 +31,6 @@ impl Span {
     fn of(range: &Range<usize>) -> Self {
         Self { start: codec::length(range.start), end: codec::length(range.end) }
     }
-
-    pub fn range(self) -> Range<u32> {
-        self.start..self.end
-    }
 }
 
 /// A batch without its transactions.

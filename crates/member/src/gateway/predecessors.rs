@@ -1,9 +1,9 @@
-//! Checks the whole id by which an ordered transaction names its predecessor (S6).
+//! Holds an ordered transaction back until this member has seen its predecessor (S6).
 //!
-//! Sequencing compares only a part of each id, so a name with a mistake in the rest would pass for the
-//! true one. An ordered transaction therefore joins the lane only once this member has seen a
-//! transaction with exactly that id, from a client or in the log. Until then its stream waits, so that
-//! the stream keeps its order (L2) and the checkers never wait for the disk.
+//! It joins the lane only once this member has seen a transaction with exactly that id, from a client
+//! or in the log. So one whose predecessor went through another member is not sequenced too early.
+//! Until then its stream waits, so that the stream keeps its order (L2) and the checkers never wait
+//! for the disk.
 
 use std::{collections::VecDeque, mem, sync::Arc, time::Duration};
 

@@ -94,14 +94,14 @@ fn another_committee_is_refused_and_nothing_is_touched() {
 #[test]
 fn another_version_is_refused_and_nothing_is_touched() {
     // Version 5 belongs to a network whose ledger has no witnesses.
-    for other in [5, 8] {
+    for other in [5, 9] {
         let disk = Disk::with(&CHAIN[..5]);
         edit(&disk.path().join("manifest"), |bytes| {
             *bytes = [&b"LKST"[..], &[other], b" and whatever that version keeps here"].concat();
             bytes.extend(crc32fast::hash(bytes).to_be_bytes());
         });
         let (before, opened) = (disk.contents(), disk.try_open());
-        assert!(matches!(opened, Err(OpenError::Version { found, expected: 7 }) if found == other));
+        assert!(matches!(opened, Err(OpenError::Version { found, expected: 8 }) if found == other));
         assert!(disk.contents() == before);
     }
 }
