@@ -218,6 +218,9 @@ mod tests {
             bundle().as_version_2().name().digest.to_string(),
             "ad8c24f5ec5038d1eba9ede60ec5e7dd84a897aec1309e410638d68ec686d238"
         );
-        assert_eq!(bundle().name().digest.to_string(), "95884749abd5d701b8091135d53c11a605d0d46800aa29ee8bcbdb617f62b743");
+        assert_eq!(
+            bundle().name().digest.to_string(),
+            "95884749abd5d701b8091135d53c11a605d0d46800aa29ee8bcbdb617f62b743"
+        );
     }
 }

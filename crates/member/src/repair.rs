@@ -41,7 +41,7 @@ impl PeerRepair {
         if let Some(peer) = self.status.borrow().connected.iter().choose(&mut rand::rng()) {
             let heights = from..from.plus(count.into());
             *self.request.lock() = Some(Request { peer, heights, answers });
-            self.queues[peer.index()].push(Frame::of(&Message::BatchesRequest(from, count)));
+            self.queues[peer.index()].push(Frame::of(&Message::BatchesRequest(from, count, false)));
         }
         futures::stream::poll_fn(move |context| received.poll_recv(context))
     }

@@ -4,7 +4,9 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use larkspur_chain::{Block, BlockId, Bundle, BundleRef, Cursor, Lane, Rank, View};
+use larkspur_chain::{
+    Block, BlockId, Bundle, BundleRef, Cursor, Lane, Manifest, PartialBatch, Rank, View, WholePart,
+};
 use larkspur_proof::{
     Batch, CertifiedHeader, ClosingProof, Digest, Error, Height, Inbox, MemberSet, Round, Share,
     codec::Codec, codec_of_fields,
@@ -126,8 +128,8 @@ messages! {
     17 [LARGE_BYTES] => FetchedBundle(block: Option<BlockId>, bundle: Arc<Bundle>),
     /// The round of that block.
     18 [Message::MAX_BYTES] => FetchedInbox(inbox: Arc<Inbox>),
-    /// Asks for certified batches.
-    19 => BatchesRequest(from: Height, count: u8),
+    /// Asks for certified batches. The flag says that bare parts will do, though the answer may always be whole.
+    19 => BatchesRequest(from: Height, count: u8, bare_parts: bool),
     /// A certified batch.
     20 [Message::MAX_BYTES] => Batch(batch: Batch),
     /// "I have no certified batch of this height."
@@ -160,6 +162,20 @@ messages! {
     38 => FinalWanted,
     /// "This epoch has closed, and I have left it" (N5).
     40 [CLOSING_BYTES] => Closed(proof: ClosingProof),
+    /// The manifest of the next bundle of the sender's bulk lane. No member sends this or the next six yet.
+    41 => Manifest(manifest: Arc<Manifest>),
+    /// The manifest of a bundle that was asked for, and the block of the request.
+    42 => FetchedManifest(block: Option<BlockId>, manifest: Arc<Manifest>),
+    /// A certified batch whose parts may be bare (S8).
+    43 [Message::MAX_BYTES] => PartialBatch(batch: PartialBatch),
+    /// "Which parts of the batch of this height do you have whole?"
+    44 => PartsQuery(height: Height),
+    /// Their numbers.
+    45 => PartsHeld(height: Height, numbers: Vec<u32>),
+    /// Asks for these parts of that batch.
+    46 => PartsRequest(height: Height, numbers: Vec<u32>),
+    /// One of them.
+    47 [LARGE_BYTES] => Part(height: Height, part: WholePart),
     /// "Only these members get the payloads of my bulk lane." No member uses that lane yet.
     50 => Holders(holders: MemberSet),
 }
@@ -192,6 +208,10 @@ impl Message {
                 | Self::FetchedBundle(..)
                 | Self::FetchedInbox(_)
                 | Self::Batch(_)
+                | Self::Manifest(_)
+                | Self::FetchedManifest(..)
+                | Self::PartialBatch(_)
+                | Self::Part(..)
                 | Self::Unacknowledged(..)
         )
     }

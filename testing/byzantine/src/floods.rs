@@ -141,7 +141,11 @@ impl Flooder {
                 Message::ContentsRequest(Some(block.id()), names.collect(), false, false)
             }
             0 => Message::ReportRequest(number.into()),
-            1 => Message::BatchesRequest(Height(status.certified.0.saturating_sub(64)), u8::MAX),
+            1 => Message::BatchesRequest(
+                Height(status.certified.0.saturating_sub(64)),
+                u8::MAX,
+                false,
+            ),
             2 => Message::BlocksRequest(block.id(), Height(0)),
             _ => Message::ContentsRequest(Some(block.id()), block.bundles.clone(), true, false),
         }

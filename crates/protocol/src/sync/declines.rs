@@ -33,7 +33,7 @@ impl Declines {
                 cx.peers.heard().iter().filter(|&it| cx.is_working(it) && !self.peers.contains(it));
             for peer in Vec::from_iter(others.take(cx.committee.max_faulty().saturating_sub(1))) {
                 cx.buckets.refund(peer, Load::BLOCK_LIMIT.bytes);
-                cx.outbox.send(Recipient::One(peer), NonVoting::BatchesRequest(height, 1));
+                cx.outbox.send(Recipient::One(peer), NonVoting::BatchesRequest(height, 1, false));
             }
         }
     }

@@ -143,7 +143,7 @@ impl Behavior for FalseCatchUp {
     fn on_tick(&mut self, context: &mut Context, status: Status) {
         const RUN_BATCHES: u8 = 16;
         let from = Height(status.certified.0.saturating_sub(2 * u64::from(RUN_BATCHES))).next();
-        let ask = |to| (to, Message::BatchesRequest(from, RUN_BATCHES));
+        let ask = |to| (to, Message::BatchesRequest(from, RUN_BATCHES, false));
         context.messages.extend(context.honest.iter().map(ask));
     }
 

@@ -169,7 +169,7 @@ impl MessageSpam {
         let block = BlockId { height, digest: digest.hash() };
         Some(match context.rng.within(1..=16) {
             1 => Message::ReportRequest(0),
-            2 => Message::BatchesRequest(height, u8::MAX),
+            2 => Message::BatchesRequest(height, u8::MAX, false),
             3 => Message::BlocksRequest(self.proposal.as_ref()?.0.id(), Height(0)),
             4 => {
                 let block = &self.proposal.as_ref()?.0;
