@@ -5,7 +5,7 @@ use std::{fs, future::ready, path::PathBuf, process::Command, sync::Arc, time::D
 
 use larkspur_archive::{Access, Archive, Archives, Chunk, Location, PruningGate, Unneeded};
 use larkspur_follower::Follower;
-use larkspur_ledger::{Directories, Service, StandInBackend};
+use larkspur_ledger::{Directories, Service, ServiceError, StandInBackend};
 use larkspur_member::{Config, KeyRing};
 use larkspur_proof::{Committee, Committees, Height, Plan, Round, codec::Codec};
 use larkspur_protocol::{Checkpoint, Keys, Now, Replica, Setup, Verifier};
@@ -67,7 +67,11 @@ impl Released {
     }
 
     fn open_ledger(&self, dir: &str) -> Service {
-        let config = larkspur_ledger::Config {
+        Service::open(self.ledger_config(dir)).unwrap()
+    }
+
+    fn ledger_config(&self, dir: &str) -> larkspur_ledger::Config {
+        larkspur_ledger::Config {
             committee: self.first.clone(),
             key: larkspur_ledger::load_key(&self.path("ledger/ledger.key")).unwrap(),
             dirs: Directories::under(&self.path(dir)),
@@ -76,8 +80,7 @@ impl Released {
             disowned_through: Round(0),
             min_free_disk_bytes: 0,
             tls: None,
-        };
-        Service::open(config).unwrap()
+        }
     }
 
     /// The only file in `dir` whose name begins with `prefix`.
@@ -226,8 +229,13 @@ fn the_run_note_of_4e01fe61_tells_an_old_copy_of_the_ledger() {
     let released = Released::unpack("4e01fe61");
     let note = released.find("notes", "larkspur-ledger-");
     for (dir, is_old) in [("ledger", false), ("ledger-early", true)] {
-        drop(released.open_ledger(dir).with_run_note(&note).unwrap());
-        assert_eq!(released.path(dir).join("data/catching-up").exists(), is_old, "{dir}");
+        // A start that disowns too little fails, where any other would quietly begin to catch up.
+        let config =
+            larkspur_ledger::Config { disowned_through: Round(1), ..released.ledger_config(dir) };
+        match Service::open(config).unwrap().with_run_note(&note).map(drop) {
+            Err(ServiceError::NotDisowned(last)) => assert!(is_old && last > Round(30), "{last}"),
+            started => assert!(started.is_ok() && !is_old, "{dir}: {started:?}"),
+        }
     }
 }
 
