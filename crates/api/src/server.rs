@@ -13,6 +13,7 @@
 //! | Requests, their decoded forms, and responses | `bodies` |
 //! | Whatever else a handler keeps | [`Connection::buffer`] |
 
+mod backlog;
 mod bodies;
 mod calls;
 mod connection;

@@ -28,6 +28,10 @@ pub struct Span {
 codec_of_fields!(Span { start, end });
 
 impl Span {
+    pub fn range(&self) -> Range<u32> {
+        self.start..self.end
+    }
+
     fn of(range: &Range<usize>) -> Self {
         Self { start: codec::length(range.start), end: codec::length(range.end) }
     }

@@ -12,10 +12,10 @@ use std::{
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tokio::{sync::Semaphore, task::spawn_blocking};
+use tokio::{sync::Semaphore, task::spawn_blocking, time::timeout};
 use tokio_util::sync::CancellationToken;
 
-use super::in_own_task;
+use super::{backlog::Backlog, in_own_task};
 use crate::{
     Code, Refusal,
     fair_share::{Lease, Marker, Party, Pool, time::Account},
@@ -65,6 +65,7 @@ pub(super) struct Pools {
     pub(super) connections: Pool,
     pub(super) buffers: Pool,
     threads: Arc<Semaphore>,
+    backlog: Arc<Backlog>,
     /// How many permits `threads` has, taken or not.
     thread_count: AtomicUsize,
     party_threads: usize,
@@ -78,6 +79,7 @@ pub(super) struct Share {
     /// One for each connection that has left the listener's thread, and has not had a turn yet.
     pub(super) arrivals: Arc<Semaphore>,
     threads: Arc<Semaphore>,
+    backlog: Backlog,
 }
 
 /// The two ways in which a connection is ended.
@@ -100,6 +102,7 @@ impl Pools {
             connections: Pool::new(connections),
             buffers: Pool::new(buffered_bytes),
             threads: Arc::new(Semaphore::new(threads)),
+            backlog: Arc::default(),
             party_threads: (threads / 2).clamp(1, MAX_PARTY_THREADS),
             shares: Mutex::default(),
         }
@@ -122,7 +125,8 @@ impl Pools {
             }
             let threads = Arc::new(Semaphore::new(self.party_threads));
             let arrivals = Arc::new(Semaphore::new(PARTY_ARRIVALS));
-            let share = Arc::new(Share { time: Account::default(), arrivals, threads });
+            let (time, backlog) = Default::default();
+            let share = Arc::new(Share { time, arrivals, threads, backlog });
             shares.insert(party, Arc::downgrade(&share));
             share
         })
@@ -149,6 +153,7 @@ impl Pools {
             share: self.share(party),
             own_threads: Arc::new(Semaphore::new(self.party_threads)),
             all_threads: self.threads.clone(),
+            all_backlog: self.backlog.clone(),
             dismissed: endings.dismissed.clone(),
         });
         Some((slot, Connection { id, address, party, charges }))
@@ -180,6 +185,7 @@ struct Charges {
     share: Arc<Share>,
     own_threads: Arc<Semaphore>,
     all_threads: Arc<Semaphore>,
+    all_backlog: Arc<Backlog>,
     dismissed: CancellationToken,
 }
 
@@ -243,6 +249,32 @@ impl Connection {
             let party = charges.share.threads.clone().acquire_owned().await;
             let thread = charges.all_threads.clone().acquire_owned().await;
             let done = spawn_blocking(move || (job(), thread, party, own, charges).0).await;
+            done.map_err(|_| Code::ShuttingDown)?
+        })
+        .await
+    }
+
+    /// As [`Self::work`], for a request that its client can repeat or take elsewhere. It is refused as
+    /// `overloaded` at once if such jobs of its party, or of all parties, are already waiting too long.
+    /// Only the wait is limited, so no work that has been done is thrown away.
+    pub async fn work_or_refuse<T: Send + 'static>(
+        &self,
+        job: impl FnOnce() -> Result<T, Refusal> + Send + 'static,
+    ) -> Result<T, Refusal> {
+        let charges = self.charges.clone();
+        if charges.share.backlog.is_long() || charges.all_backlog.is_long() {
+            return Err(Code::Overloaded.into());
+        }
+        in_own_task(async move {
+            let turn = async {
+                let _in_party = charges.share.backlog.join();
+                let own = charges.own_threads.clone().acquire_owned().await;
+                let party = charges.share.threads.clone().acquire_owned().await;
+                let _among_all = charges.all_backlog.join();
+                (charges.all_threads.clone().acquire_owned().await, party, own)
+            };
+            let permits = timeout(Backlog::MAX_WAIT, turn).await.map_err(|_| Code::Overloaded)?;
+            let done = spawn_blocking(move || (job(), permits, charges).0).await;
             done.map_err(|_| Code::ShuttingDown)?
         })
         .await

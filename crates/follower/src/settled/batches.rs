@@ -13,6 +13,25 @@ use super::{
     unless_pruned,
 };
 
+/// Enough for two hours of batches, and for the upper levels of every search.
+pub(super) const CACHED_SPANS_BYTES: usize = 16 << 20;
+
+/// Where a batch lies in the log.
+#[derive(Clone)]
+pub(super) struct Span {
+    pub(super) positions: Range<Position>,
+    pub(super) indexes: Range<u64>,
+}
+
+impl Span {
+    fn of(header: &Header) -> Self {
+        Self {
+            positions: header.first..header.end(),
+            indexes: header.first_index..header.end_index(),
+        }
+    }
+}
+
 impl Settled {
     /// The batch at a height that `newest` settles.
     pub(super) async fn batch(
@@ -62,7 +81,7 @@ impl Settled {
         let own = self.shared.log.read(connection, move |log| log.height_from(position)).await;
         match unless_pruned(own)?.flatten() {
             Some(height) => Ok(height),
-            None => self.first_archived(newest, position, |it| it.first..it.end()).await,
+            None => self.first_archived(newest, position, |it| it.positions).await,
         }
     }
 
@@ -71,20 +90,18 @@ impl Settled {
         &self,
         newest: &RoundHeader,
         sought: T,
-        span: fn(&Header) -> Range<T>,
+        span: fn(Span) -> Range<T>,
     ) -> Result<Height, Refusal> {
         if self.archives.is_empty() {
             return Err(Code::Pruned.into());
         }
-        let claims = |height| async move {
-            let read = |archive: Archive| async move { archive.header(Height(height)).await };
-            Ok(span(&self.archives.read(read).await?.header).end > sought)
-        };
+        let claims =
+            |height| async move { Ok(span(self.claimed_span(Height(height)).await?).end > sought) };
         let last = self.shared.log.oldest_height().min(newest.settled_height);
         let Found { first, gap } = first_around_gaps(1..last.0.max(1), Chunk::LEN, claims).await;
         // The search believed the archive, and a feed must skip nothing.
         let settled = |height| async move {
-            self.archived_header(Height(height), newest).await.map(|it| span(&it.header))
+            self.archived_header(Height(height), newest).await.map(|it| span(Span::of(&it.header)))
         };
         let before = match gap {
             Some(refusal) => Err(refusal),
@@ -92,11 +109,32 @@ impl Settled {
             None => settled(first - 1).await,
         };
         match before {
-            Ok(before) if before.end > sought => Err(Code::Internal.into()),
+            Ok(before) if before.end > sought => Err(self.misled()),
             Err(refusal) if !settled(first).await.is_ok_and(|it| it.start <= sought) => {
                 Err(refusal)
             }
             _ => Ok(Height(first)),
         }
+    }
+
+    async fn claimed_span(&self, height: Height) -> Result<Span, Refusal> {
+        let chunk = Chunk::of(height);
+        let spans = match self.claimed_spans.get(chunk.0) {
+            Some(spans) => spans,
+            None => {
+                let read = |archive: Archive| async move { archive.headers(chunk).await };
+                let spans: Arc<[_]> =
+                    self.archives.read(read).await?.iter().map(Span::of).collect();
+                self.claimed_spans.insert(chunk.0, spans.clone(), size_of_val(&*spans));
+                spans
+            }
+        };
+        Ok(spans[(height.0 - chunk.first().0) as usize].clone())
+    }
+
+    /// The refusal for a search that an archive has misled. The next one asks the archives again.
+    pub(super) fn misled(&self) -> Refusal {
+        self.claimed_spans.clear();
+        Code::Internal.into()
     }
 }

@@ -10,6 +10,7 @@
 
 mod api;
 mod batches;
+mod cache;
 mod earlier;
 mod feeds;
 mod freshness;
@@ -33,7 +34,7 @@ use tokio::{
     sync::{Semaphore, watch},
 };
 
-use self::{freshness::Freshness, rounds::Rounds};
+use self::{batches::Span, cache::Cache, freshness::Freshness, rounds::Rounds};
 use crate::{error::Error, shared::Shared};
 
 struct Settled {
@@ -41,6 +42,8 @@ struct Settled {
     rounds: Rounds,
     /// They supply what the follower has skipped or pruned.
     archives: Archives,
+    /// Where their batches say that they lie, by chunk. A search believes this, and then checks its result.
+    claimed_spans: Cache<u64, Arc<[Span]>>,
     newest: watch::Sender<Option<Newest>>,
     freshness: watch::Sender<Freshness>,
     /// The log's oldest height when it was last read, and the expiry from which no earlier batch has an id.
@@ -74,6 +77,7 @@ pub async fn run(
         shared,
         rounds,
         archives,
+        claimed_spans: Cache::new(batches::CACHED_SPANS_BYTES),
         newest,
         freshness,
         indexed_from_ms,

@@ -6,9 +6,10 @@ use larkspur_logserver::{
     log::Log,
 };
 use larkspur_proof::{
-    Batch, ForcedProof, Height, Inbox, Position, Preconfirmation, Round, RoundHeader,
-    SettlementProof, TxId,
+    ForcedProof, Height, Inbox, Position, Preconfirmation, Round, RoundHeader, SettlementProof,
+    TxId,
 };
+use larkspur_store::ProvedEntry;
 
 use super::{Settled, unless_pruned};
 
@@ -50,24 +51,22 @@ impl Settled {
     ) -> Result<Option<Inclusion>, Refusal> {
         let find = move |log: &Log| match log.index_of(&id)? {
             Some(index) if index < log.head().end_index => {
-                Ok(Some((index, unless_pruned(log.batch_with_index(index))?)))
+                Ok(Some((index, unless_pruned(log.entry(index))?)))
             }
             _ => Ok(None),
         };
-        let indexed = self.shared.log.read(connection, find).await?;
+        let indexed = self.shared.log.look_up(connection, find).await?;
         let is_indexed = indexed.is_some();
-        if let Some((index, batch)) = indexed
-            && let Some(batch) = match batch {
-                Some(batch) => Some(batch),
+        if let Some((index, kept)) = indexed
+            && let Some(found) = match kept {
+                Some(found) => Some(found),
                 None => self.pruned_with_index(connection, index, newest).await?,
             }
-        {
-            let entry = index.checked_sub(batch.header().first_index).ok_or(Code::Internal)?;
-            let found = batch.entries.transactions().get(entry as usize).ok_or(Code::Internal)?;
             // The index compares only a part of the id, and a client may have invented this one.
-            if *found.id() == id && batch.header().height <= newest.settled_height {
-                return self.in_batch(batch, entry as u32).await.map(Some);
-            }
+            && *found.transaction.id() == id
+            && found.certified.header.height <= newest.settled_height
+        {
+            return self.settled(found).await.map(Some);
         }
         let forced = self.forced_ahead(&id, newest).await?;
         if forced.is_none()
@@ -80,22 +79,23 @@ impl Settled {
         Ok(forced)
     }
 
-    /// The batch with entry number `index`, which the log has pruned. `None` if `newest` does not settle
+    /// Entry number `index`, which the log has pruned. `None` if `newest` does not settle
     /// it, as the log may be far ahead of the rounds.
     async fn pruned_with_index(
         &self,
         connection: &Connection,
         index: u64,
         newest: &RoundHeader,
-    ) -> Result<Option<Batch>, Refusal> {
+    ) -> Result<Option<ProvedEntry>, Refusal> {
         if newest.settled_height == Height(0) {
             return Ok(None);
         }
-        let height =
-            self.first_archived(newest, index, |it| it.first_index..it.end_index()).await?;
+        let height = self.first_archived(newest, index, |it| it.indexes).await?;
         let batch = self.batch(connection, height, newest).await?;
-        let is_later = height == newest.settled_height && index >= batch.header().end_index();
-        Ok((!is_later).then_some(batch))
+        if height == newest.settled_height && index >= batch.header().end_index() {
+            return Ok(None);
+        }
+        Ok(Some(ProvedEntry::with_index(&batch, index).ok_or_else(|| self.misled())?))
     }
 
     /// The index has every id of the log that expires at this time or later. It answers only for the
@@ -157,6 +157,10 @@ impl Settled {
         if position >= newest.settled_head {
             return Ok(None);
         }
+        let kept = self.shared.log.look_up(connection, move |log| log.entry_at(position)).await;
+        if let Some(kept) = unless_pruned(kept)?.flatten() {
+            return self.settled(kept).await.map(Some);
+        }
         let height = self.height_from(connection, position, newest).await?;
         let batch = self.batch(connection, height, newest).await?;
         let first = batch.header().first;
@@ -164,17 +168,19 @@ impl Settled {
             return Ok(None);
         }
         if position >= batch.header().end() {
-            // An archive has misled the search.
-            return Err(Code::Internal.into());
+            return Err(self.misled());
         }
-        self.in_batch(batch, position.offset - first.offset).await.map(Some)
-    }
-
-    async fn in_batch(&self, batch: Batch, entry: u32) -> Result<Inclusion, Refusal> {
-        let Preconfirmation { id, path, .. } = batch.preconfirmation(entry).ok_or(Code::Void)?;
-        let header = batch.header().clone();
+        let found =
+            ProvedEntry::of(&batch, position.offset - first.offset).ok_or(Code::Internal)?;
         // Nobody is charged for it, and the round may have to wait for its turn.
         drop(batch);
+        self.settled(found).await.map(Some)
+    }
+
+    async fn settled(&self, found: ProvedEntry) -> Result<Inclusion, Refusal> {
+        let header = found.certified.header.clone();
+        let Preconfirmation { id, entry, path, .. } =
+            found.into_preconfirmation().ok_or(Code::Void)?;
         let HeaderPaths { round, mut paths } =
             self.paths(&[header.height]).await?.ok_or(Code::CatchingUp)?;
         let proof =

@@ -1,14 +1,14 @@
 //! Final rounds, each with the digests of the headers that it settles. The follower keeps its own in
 //! an archive's format, and finds older ones in its archives.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::sync::Arc;
 
 use larkspur_api::{Code, Refusal};
 use larkspur_archive::{Archive, Archives, Fault, SettlingRound};
-use larkspur_proof::{Height, Round, RoundHeader, merkle::Suffix};
-use parking_lot::Mutex;
+use larkspur_proof::{Digest, Height, Round, RoundHeader, merkle::Suffix};
 
 use super::{
+    cache::Cache,
     earlier::listing_from,
     first_where,
     rebuild::Rebuilder,
@@ -17,10 +17,10 @@ use super::{
 };
 use crate::error::Error;
 
-/// A round of twelve minutes takes about 3 MB, and its forced transactions up to 9 MB more.
-const CACHED_ROUNDS: usize = 16;
+/// A round of twelve minutes takes about 2 MB, and its forced transactions up to 9 MB more.
+const CACHED_ROUNDS_BYTES: usize = 128 << 20;
 /// Enough for the upper levels of every binary search.
-const CACHED_HEADERS: usize = 1_024;
+const CACHED_HEADERS_BYTES: usize = 1 << 20;
 
 /// A round, ready to give the paths of the headers that it adds to the settled log.
 pub struct Proving {
@@ -28,19 +28,28 @@ pub struct Proving {
     pub tree: Suffix,
 }
 
+impl Proving {
+    /// About its memory: a digest, a leaf and a node for each header, and as much for each forced entry.
+    fn bytes(&self) -> usize {
+        let forced = &self.round.inbox.entries;
+        let hashes = 3 * (self.round.digests.len() + forced.count() as usize);
+        (8 << 10) + hashes * size_of::<Digest>() + forced.bytes()
+    }
+}
+
 pub struct Rounds {
     writer: Archive,
     archives: Archives,
     pub rebuilder: Option<Rebuilder>,
-    rounds: Cache<Arc<Proving>, CACHED_ROUNDS>,
-    headers: Cache<RoundHeader, CACHED_HEADERS>,
+    rounds: Cache<Round, Arc<Proving>>,
+    headers: Cache<Round, RoundHeader>,
     /// A round whose digests are being read from an archive. That may take longer than a client waits.
     listing: tokio::sync::Mutex<Option<SettlingRound>>,
 }
 
 impl Rounds {
     pub fn new(own: Archive, archives: Archives) -> Self {
-        let (rounds, headers) = (Cache(Mutex::default()), Cache(Mutex::default()));
+        let (rounds, headers) = (Cache::new(CACHED_ROUNDS_BYTES), Cache::new(CACHED_HEADERS_BYTES));
         Self {
             writer: own,
             rebuilder: None,
@@ -60,7 +69,7 @@ impl Rounds {
     pub async fn keep(&self, round: &SettlingRound) -> Result<(), Error> {
         self.writer.replace_round(round).await?;
         self.rounds.remove(round.header().round);
-        self.headers.insert(round.header().round, round.header().clone());
+        self.headers.insert(round.header().round, round.header().clone(), 0);
         Ok(())
     }
 
@@ -84,7 +93,7 @@ impl Rounds {
         let number = round.header().round;
         let build = || Proving { tree: Suffix::new(&round.before, &round.digests), round };
         let proving = Arc::new(tokio::task::spawn_blocking(build).await.map_err(Error::from)?);
-        self.rounds.insert(number, proving.clone());
+        self.rounds.insert(number, proving.clone(), proving.bytes());
         Ok(proving)
     }
 
@@ -93,7 +102,7 @@ impl Rounds {
             return Ok(cached);
         }
         let header = self.read(number).await?.inbox.round.header;
-        self.headers.insert(number, header.clone());
+        self.headers.insert(number, header.clone(), 0);
         Ok(header)
     }
 
@@ -223,37 +232,13 @@ impl Rounds {
     }
 }
 
-/// The `N` values that were used last, newest first.
-struct Cache<T, const N: usize>(Mutex<VecDeque<(Round, T)>>);
-
-impl<T: Clone, const N: usize> Cache<T, N> {
-    fn get(&self, number: Round) -> Option<T> {
-        let mut values = self.0.lock();
-        let at = values.iter().position(|it| it.0 == number)?;
-        let found = values.remove(at)?;
-        values.push_front(found.clone());
-        Some(found.1)
-    }
-
-    fn insert(&self, number: Round, value: T) {
-        self.remove(number);
-        let mut values = self.0.lock();
-        values.truncate(N - 1);
-        values.push_front((number, value));
-    }
-
-    fn remove(&self, number: Round) {
-        self.0.lock().retain(|it| it.0 != number);
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use larkspur_archive::{
         Access, Location,
         fixtures::{FaultyStore, write_uncertified_headers},
     };
-    use larkspur_proof::{Digest, fixtures::Fixture, merkle::History};
+    use larkspur_proof::{fixtures::Fixture, merkle::History};
 
     use super::*;
 

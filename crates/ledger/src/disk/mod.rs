@@ -203,7 +203,7 @@ impl Disk {
         self.rounds.forced.append(&std::mem::take(&mut self.unsynced_forced))?;
         let batches = self.batches.sync_headers()?;
         let mut writes = Vec::from_iter(
-            (!batches.is_empty()).then(|| stores::write_of(batches, &self.committed)),
+            (!batches.is_empty()).then(|| stores::write_of(batches.clone(), &self.committed)),
         );
         let reached = CommitPoint {
             ledger: self.committed.ledger,
@@ -215,7 +215,7 @@ impl Disk {
             writes.push(stores::write_of([], &reached));
             self.committed = reached;
         }
-        Ok(self.batches.commit_later(writes))
+        Ok(self.batches.commit_later(writes, batches))
     }
 
     /// Makes a round durable, but first all that it covers.

@@ -127,7 +127,7 @@ impl Disk {
             tree,
             rounds.clone(),
         );
-        batches.commit_later(vec![super::stores::write_of([], &committed)])()?;
+        batches.commit_later(vec![super::stores::write_of([], &committed)], Vec::new())()?;
 
         let files = [rounds.rounds.clone(), rounds.forced.clone(), headers];
         let _scrubber =

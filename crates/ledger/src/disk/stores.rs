@@ -5,7 +5,7 @@ use std::thread;
 use larkspur_archive::Unneeded;
 use larkspur_chain::{IdIndex, Record, Source, UncertifiedBatch, Write};
 use larkspur_proof::{Batch, Height, TxId, codec::Codec};
-use larkspur_store::{Error, Ids, Reader, Repairer, Store, Writer};
+use larkspur_store::{Error, Ids, Reader, Repairer, Store, Trees, Writer};
 
 use super::{CommitPoint, DiskError};
 
@@ -17,6 +17,7 @@ const REPAIR_BYTES: usize = 16 << 20;
 #[derive(Clone)]
 pub(super) struct StoreCopy {
     pub(super) reader: Reader,
+    pub(super) trees: Trees,
     pub(super) ids: Ids,
     pub(super) repairer: Repairer,
 }
@@ -24,7 +25,7 @@ pub(super) struct StoreCopy {
 impl StoreCopy {
     pub(super) fn of(store: &Store) -> Self {
         let (reader, ids) = (store.reader.clone(), store.ids.clone());
-        Self { reader, ids, repairer: store.writer.repairer() }
+        Self { trees: Trees::new(&reader), reader, ids, repairer: store.writer.repairer() }
     }
 }
 

@@ -1,5 +1,5 @@
-//! Keeps the tree of each batch on disk for as long as its ids are known, so that a repeated
-//! transaction costs one small read (W25).
+//! Keeps the tree of each batch on disk, so that a look-up or a repeated transaction costs only small
+//! reads (W25).
 
 use std::{io, sync::Arc, thread};
 
@@ -15,10 +15,11 @@ pub(super) fn spawn(shared: Arc<Shared>) -> io::Result<thread::JoinHandle<()>> {
         let Shared { log, trees, runtime, stopping, waiters, .. } = &*shared;
         let mut was_failing = false;
         while runtime.block_on(stopping.run_until_cancelled(published.changed())).is_some() {
-            let lifetime_ms = shared.committee().parameters().max_lifetime_ms;
-            // The history bound (R18).
-            let mut result = trees.prune(log.closed_ms().saturating_sub(lifetime_ms.into()));
-            for batch in log.published_after(stored) {
+            let mut result = Ok(());
+            // A tree says where on the disk its transactions are.
+            let on_disk = log.stored_height();
+            let batches = log.published_after(stored).into_iter();
+            for batch in batches.take_while(|it| it.header().height <= on_disk) {
                 result = result.and(trees.add(&batch));
                 stored = batch.header().height;
             }
@@ -27,7 +28,7 @@ pub(super) fn spawn(shared: Arc<Shared>) -> io::Result<thread::JoinHandle<()>> {
             if let Err(error) = &result
                 && !was_failing
             {
-                tracing::warn!(%error, "cannot store trees: repeats will read whole batches");
+                tracing::warn!(%error, "cannot store trees: look-ups and repeats will read whole batches");
             }
             was_failing = result.is_err();
         }

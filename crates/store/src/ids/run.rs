@@ -28,6 +28,7 @@ const LABEL_AT: usize = PAGE_SLOTS * SLOT_BYTES;
 const OMISSION_AT: usize = CHECKSUM_AT - size_of::<Omission>();
 const CHECKSUM_AT: usize = PAGE_BYTES - 4;
 const WRITE_BYTES: usize = 64 * PAGE_BYTES;
+const INTERPOLATED_PROBES: u32 = 4;
 /// Where a run is written again, before it takes the place of the old file.
 const REWRITTEN: &str = "run.next";
 
@@ -112,17 +113,30 @@ impl Run {
         self.last_bucket >= expiry_ms / BUCKET_MS
     }
 
-    /// The index of `key`, by binary search over the pages.
+    /// The index of `key`. Keys are spread evenly, so interpolation usually finds its page in two reads.
+    /// Filler is not, so bisection takes over after a few.
     pub fn find(&self, directory: &Directory, key: Key) -> Result<Option<u64>, Error> {
         let (file, path) = self.open(directory)?;
-        let mut pages = 0..self.pages();
-        while !pages.is_empty() {
-            let middle = pages.start.midpoint(pages.end);
-            let slots = self.read_page(&file, &path, middle)?;
-            match slots.binary_search_by_key(&key, |slot| slot.key) {
-                Ok(at) => return Ok(Some(slots[at].index)),
-                Err(0) => pages.end = middle,
-                Err(at) if at == slots.len() => pages.start = middle + 1,
+        // The pages that may have it, and the top words of the keys on either side of those.
+        let (mut pages, mut words) = (0..self.pages(), 0..u64::MAX);
+        for probes in 0.. {
+            if pages.is_empty() {
+                break;
+            }
+            let fraction =
+                (key.scrambled[0] - words.start) as f64 / (words.end - words.start) as f64;
+            let fraction = if probes < INTERPOLATED_PROBES { fraction } else { 0.5 };
+            let skipped = (fraction * (pages.end - pages.start) as f64) as u64;
+            let number = (pages.start + skipped).min(pages.end - 1);
+            let page = self.checked_page(&file, &path, number)?;
+            let slots = &page.as_chunks().0[..self.slots_in(number)];
+            let word = |at: usize| decode(&slots[at]).key.scrambled[0];
+            match slots.binary_search_by_key(&key, |slot| decode(slot).key) {
+                Ok(at) => return Ok(Some(decode(&slots[at]).index)),
+                Err(0) => (pages.end, words.end) = (number, word(0)),
+                Err(at) if at == slots.len() => {
+                    (pages.start, words.start) = (number + 1, word(at - 1))
+                }
                 Err(_) => break,
             }
         }
@@ -192,8 +206,11 @@ impl Run {
 
     fn read_page(&self, file: &File, path: &Path, number: u64) -> Result<Vec<Slot>, Error> {
         let page = self.checked_page(file, path, number)?;
-        let count = (self.slots - number * PAGE_SLOTS as u64).min(PAGE_SLOTS as u64) as usize;
-        Ok(page.as_chunks().0[..count].iter().map(decode).collect())
+        Ok(page.as_chunks().0[..self.slots_in(number)].iter().map(decode).collect())
+    }
+
+    fn slots_in(&self, page: u64) -> usize {
+        (self.slots - page * PAGE_SLOTS as u64).min(PAGE_SLOTS as u64) as usize
     }
 
     fn checked_page(
