@@ -8,9 +8,11 @@ use parking_lot::Mutex;
 /// The values that were used last. It always keeps the newest, however large.
 pub struct Cache<K, V> {
     max_bytes: usize,
-    /// Each value with its size, and the sum of those.
-    held: Mutex<(LruCache<K, (V, usize)>, usize)>,
+    held: Mutex<Held<K, V>>,
 }
+
+/// Each value with its size, and the sum of those.
+type Held<K, V> = (LruCache<K, (V, usize)>, usize);
 
 impl<K: Hash + Eq, V: Clone> Cache<K, V> {
     pub fn new(max_bytes: usize) -> Self {
