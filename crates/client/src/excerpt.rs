@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, sync::Arc};
 use bytes::Bytes;
 use larkspur_api::{Code, Refusal};
 use larkspur_proof::{
-    Batch, CertifiedHeader, Digest, Error, Header, Position, Preconfirmation, PublicKey,
+    Batch, CertifiedHeader, Committee, Digest, Error, Header, Position, Preconfirmation, PublicKey,
     Transaction,
     codec::{self, Codec},
     merkle::{Path, entry_leaf, node},
@@ -29,7 +29,13 @@ impl Senders {
         Ok(Self(Arc::new(keys.into_iter().collect())))
     }
 
-    pub(crate) fn have_signed(&self, transaction: &Transaction) -> bool {
+    /// Their keys.
+    pub fn keys(&self) -> impl Iterator<Item = &PublicKey> {
+        self.0.iter()
+    }
+
+    /// Whether the transaction's sender is one of them.
+    pub fn have_signed(&self, transaction: &Transaction) -> bool {
         self.0.contains(&transaction.sender())
     }
 
@@ -50,9 +56,31 @@ impl Excerpt {
     /// All that `senders` have in `batch`.
     pub fn of(batch: &Batch, senders: &Senders) -> Self {
         let chosen = batch.entries.live().filter(|(_, it)| senders.have_signed(it));
+        Self::of_slots(batch, chosen.map(|(entry, _)| entry))
+    }
+
+    /// These slots of `batch`, which must rise and not be void.
+    pub fn of_slots(batch: &Batch, slots: impl IntoIterator<Item = u32>) -> Self {
         let tree = batch.entries.tree();
-        let entries = chosen.map(|(entry, it)| (entry, it.clone(), tree.path(entry as usize)));
-        Self { certified: batch.certified.clone(), entries: entries.collect() }
+        let entry = |at| Some((at, batch.entries.slot(at)?.clone(), tree.path(at as usize)));
+        Self::new(batch.certified.clone(), slots.into_iter().filter_map(entry).collect())
+    }
+
+    /// For a server that has the slot, the transaction and the path of each entry, by rising slot.
+    pub fn new(certified: Arc<CertifiedHeader>, entries: Vec<(u32, Transaction, Path)>) -> Self {
+        Self { certified, entries }
+    }
+
+    /// Checks that each entry is of one of `senders`, and all that makes it valid but the certificate.
+    pub(crate) fn verify_entries(
+        &self,
+        senders: &Senders,
+        committee: &Committee,
+    ) -> Result<(), Error> {
+        if !self.positions().all(|(_, transaction)| senders.have_signed(transaction)) {
+            return Err(Error::Mismatch("an entry's sender"));
+        }
+        self.preconfirmations().try_for_each(|it| it.verify_entry(committee).map(drop))
     }
 
     /// The batch's header.

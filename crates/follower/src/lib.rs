@@ -5,7 +5,7 @@
 //! read API as a member (`reads.rs`). It compares the chain with whatever else was signed, by the
 //! committee (`claims.rs`) and by the ledger (`rounds.rs`). A header commits to all before it, so a
 //! fork at any height shows in the newest header of the other side. It can also serve what is settled,
-//! as the ledger does (`settled/`).
+//! as the ledger does (`settled/`), and finds the entries of chosen senders (`senders/`).
 
 mod alarms;
 mod archiving;
@@ -15,13 +15,13 @@ mod claims;
 mod config;
 mod epochs;
 mod error;
-mod excerpts;
 mod files;
 mod held;
 mod http;
 mod reads;
 mod retired;
 mod rounds;
+mod senders;
 mod settled;
 mod shared;
 mod slots;
@@ -104,6 +104,7 @@ impl Follower {
             repair.map(Ok).boxed(),
             stall::watch(&shared, writer.repairer()).map(Ok).boxed(),
             chain::follow(&shared, writer, ids, validator).boxed(),
+            shared.keep_index().boxed(),
             shared.poll_ledger().boxed(),
             shared.check_absorbed_rounds().boxed(),
             shared.withdraw_retracted_alarms().boxed(),

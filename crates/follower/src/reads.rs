@@ -43,7 +43,8 @@ use crate::{alarms::Alarm, config::Upstream, shared::Shared};
         http::by_id,
         http::by_position,
         http::follow,
-        crate::excerpts::excerpts,
+        crate::senders::api::excerpts,
+        crate::senders::api::entries,
         status,
         http::committee,
         larkspur_api::server::epochs::closings
@@ -62,7 +63,7 @@ pub fn router(shared: &Arc<Shared>) -> Router {
         .route("/v1/submissions", post(async || Refusal::from(Code::ReadOnly)))
         .route("/v1/status", get(status))
         .route("/v1/openapi.json", get(([(CONTENT_TYPE, "application/json")], document)))
-        .merge(crate::excerpts::router(shared))
+        .merge(crate::senders::api::router(shared))
         .merge(http::router(shared.clone()))
         .merge(forensics::router(shared.log.clone(), Arc::default()))
         .with_state(shared.clone())
@@ -156,6 +157,8 @@ struct FollowerStatus {
     height: u64,
     /// The log time of that batch, in Unix milliseconds.
     log_time_ms: u64,
+    /// The newest batch in its index of senders.
+    indexed_height: u64,
     /// How far its log is behind its clock, or behind a source's certified header if that is later.
     staleness_ms: u64,
     /// The last round of the ledger that it has checked in full.
@@ -190,6 +193,7 @@ async fn status(State(shared): State<Arc<Shared>>) -> Json<FollowerStatus> {
         oldest_height: shared.log.oldest_height().0,
         height: tip.height.0,
         log_time_ms: tip.log_time_ms,
+        indexed_height: shared.senders.height().0,
         staleness_ms: shared.staleness().as_millis() as u64,
         checked_round: shared.checked_round.load(Relaxed),
         sources_answering: answering.iter().flat_map(|&it| sources.urls.get(it)).cloned().collect(),

@@ -25,6 +25,7 @@ use crate::{
     epochs::Sources,
     error::Error,
     held::{Held, MAX_HELD},
+    senders::Keeper,
 };
 
 pub struct Shared {
@@ -45,6 +46,7 @@ pub struct Shared {
     /// The log that readers see, which may be a sync ahead of the disk.
     pub log: Arc<Log>,
     pub feeds: Feeds,
+    pub senders: Keeper,
     /// The newest header on disk, or the genesis.
     pub tip: watch::Sender<Header>,
     pub started: Uptime,
@@ -116,6 +118,7 @@ impl Shared {
             log: Arc::new(Log::new(reader.clone(), ids).map_err(Error::Read)?),
             reader,
             feeds: Feeds::new(config.max_feeds),
+            senders: Keeper::default(),
             tip: watch::Sender::new(tip),
             started: Uptime::now(),
             published_at: Mutex::default(),

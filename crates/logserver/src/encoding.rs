@@ -8,7 +8,7 @@ use larkspur_api::{
     json::{BatchSummary, FeedLine},
     server::in_own_task,
 };
-use larkspur_proof::{Batch, CertifiedHeader, codec::Codec};
+use larkspur_proof::{Batch, CertifiedHeader, PublicKey, codec::Codec};
 use tokio::{sync::Mutex, task::spawn_blocking};
 
 /// What a feed sends for each batch.
@@ -39,12 +39,27 @@ pub(crate) struct Cached {
     encodings: [[OnceLock<Bytes>; 2]; 2],
     /// Held by the one thread that is encoding the whole batch.
     encoder: Arc<Mutex<()>>,
+    /// The live slots, sorted by sender, once a feed of chosen senders has asked.
+    by_sender: OnceLock<Vec<(PublicKey, u32)>>,
 }
 
 impl Cached {
     pub fn new(batch: Batch) -> Self {
         let bytes = batch.data_bytes();
-        Self { batch, bytes, encodings: Default::default(), encoder: Arc::default() }
+        let (encodings, encoder, by_sender) = Default::default();
+        Self { batch, bytes, encodings, encoder, by_sender }
+    }
+
+    /// The live slots of one sender.
+    pub fn slots_of(&self, sender: &PublicKey) -> impl Iterator<Item = u32> {
+        let sorted = self.by_sender.get_or_init(|| {
+            let mut slots =
+                Vec::from_iter(self.batch.entries.live().map(|(at, it)| (it.sender(), at)));
+            slots.sort_unstable();
+            slots
+        });
+        let own = &sorted[sorted.partition_point(|(other, _)| other < sender)..];
+        own.iter().take_while(move |(other, _)| other == sender).map(|&(_, slot)| slot)
     }
 
     /// Never waits for the disk, nor for a reader of any other batch.

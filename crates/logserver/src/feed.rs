@@ -115,6 +115,11 @@ impl Feed {
         if let Some(cached) = self.host.log().cached(height) {
             return cached.encoded(encoding).await;
         }
+        if encoding.headers_only
+            && let Some(certified) = self.host.log().recent_header(height)
+        {
+            return Ok(encoding.encode(&certified, None));
+        }
         let connection = self.connection.clone();
         let read = self.host.log().read(&self.connection, move |log| {
             let batch = (!encoding.headers_only).then(|| log.batch_bytes(height)).transpose()?;

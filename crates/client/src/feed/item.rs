@@ -58,9 +58,6 @@ impl Item for Excerpt {
     }
 
     fn check_chosen(&self, senders: &Senders, committee: &Committee) -> Result<(), Error> {
-        if !self.positions().all(|(_, transaction)| senders.have_signed(transaction)) {
-            return Err(Error::Mismatch("an entry's sender"));
-        }
-        self.preconfirmations().try_for_each(|it| it.verify_entry(committee).map(drop))
+        self.verify_entries(senders, committee)
     }
 }

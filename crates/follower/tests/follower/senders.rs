@@ -1,13 +1,15 @@
-//! The feed of chosen senders.
+//! The feed of chosen senders, and the pages of their entries.
 
-use std::time::Duration;
+use std::{fs, time::Duration};
 
-use larkspur_client::{Client, Excerpt, Options, Senders, Start, Update};
+use larkspur_client::{Client, Code, Excerpt, Options, Query, Senders, Start, Update};
 use larkspur_follower::{Begin, Role};
-use larkspur_proof::{Height, SecretKey, TransactionDraft, Via, codec::Codec};
+use larkspur_proof::{
+    Height, Position, SecretKey, Transaction, TransactionDraft, Via, codec::Codec,
+};
 use tokio::time::timeout;
 
-use crate::stage::{Chain, Stage};
+use crate::stage::{Chain, Stage, eventually};
 
 fn key(sender: u64) -> SecretKey {
     SecretKey::from_seed(&[sender as u8; 32])
@@ -72,4 +74,137 @@ async fn without_a_follower_the_entries_are_picked_from_whole_batches() {
     assert_gives_the_chosen(&stage, &chain, Vec::new()).await;
     stage.settle(&chain).await;
     assert_gives_the_chosen(&stage, &chain, vec!["http://127.0.0.1:0".into()]).await;
+}
+
+/// A follower that has indexed `batches` of six entries, a second apart, in which fifty senders take turns.
+async fn indexed(batches: u64, payload: &[u8]) -> (Stage, Chain, Client) {
+    let (mut stage, mut chain) = Stage::new().await;
+    (stage.config.role, stage.config.begin, stage.config.retention) =
+        (Role::Follower, Begin::First, None);
+    let network = chain.fixture.committee.network();
+    for height in 1..=batches {
+        let draft = TransactionDraft {
+            network,
+            via: Via::Either,
+            expiry_ms: height * 1_000,
+            salt: 0,
+            payload,
+        };
+        let signed = (height * 6..height * 6 + 6)
+            .map(|salt| TransactionDraft { salt, ..draft }.sign(&key(salt % 50)));
+        chain.batches.push(chain.log.append(height * 1_000, signed.collect()));
+    }
+    stage.serve(0..4, &chain);
+    stage.start();
+    stage.until_status("indexed_height", batches.into()).await;
+    let options = Options {
+        follower_urls: vec!["http://127.0.0.1:0".into(), stage.url()],
+        ..Options::default()
+    };
+    let client = Client::new(stage.committee.clone(), options).unwrap();
+    (stage, chain, client)
+}
+
+fn query(senders: impl IntoIterator<Item = u64>) -> Query {
+    Query::of(Senders::new(senders.into_iter().map(|it| key(it).public())).unwrap())
+}
+
+/// Compares all the pages with the chain, and returns them.
+async fn assert_finds(client: &Client, chain: &Chain, query: Query) -> Vec<larkspur_client::Page> {
+    let (mut search, mut pages) = (client.find_entries(query.clone()), Vec::new());
+    while let Some(page) = search.next().await.unwrap() {
+        pages.push(page);
+    }
+    let is_asked = |it: &&larkspur_proof::Batch| {
+        it.header().height >= query.from
+            && (query.since_ms..query.until_ms).contains(&it.header().log_time_ms)
+    };
+    let asked = chain.batches.iter().filter(is_asked).flat_map(|it| it.positions());
+    let expected: Vec<(Position, &Transaction)> =
+        asked.filter(|it| query.senders.have_signed(it.1)).collect();
+    assert_eq!(
+        Vec::from_iter(pages.iter().flat_map(|it| &it.excerpts).flat_map(Excerpt::positions)),
+        expected
+    );
+    assert_eq!(
+        pages.last().unwrap().searched_until_ms,
+        query.until_ms.min(chain.log.last.log_time_ms + 1)
+    );
+    pages
+}
+
+#[tokio::test]
+async fn pages_have_exactly_the_entries_of_a_span_of_time_and_share_their_certificates() {
+    let (stage, chain, client) = indexed(530, b"").await;
+    for since_ms in [0, 1_000, 1_001, 256_000, 530_000, 530_001] {
+        for until_ms in [0, 1_000, 1_001, 300_000, 530_000, 530_001, u64::MAX] {
+            assert_finds(&client, &chain, Query { since_ms, until_ms, ..query([6, 7, 30]) }).await;
+        }
+    }
+    assert_finds(&client, &chain, Query { from: Height(100), since_ms: 5_000, ..query([1]) }).await;
+    assert_finds(&client, &chain, query([77])).await;
+    for (time_ms, height) in [(0, 1), (1_000, 1), (1_001, 2), (530_000, 530), (530_001, 531)] {
+        assert_eq!(client.height_at(time_ms).await.unwrap(), Height(height));
+    }
+
+    let excerpts = assert_finds(&client, &chain, query([6, 30])).await.remove(0).excerpts;
+    for excerpt in &excerpts {
+        let voucher = excerpt.certified.voucher.as_ref().map(|it| it.header.height.0);
+        let height = excerpt.header().height.0;
+        assert_eq!(voucher, [257, 513].into_iter().find(|&it| it > height));
+        excerpt.preconfirmations().for_each(|it| _ = it.verify(&stage.committee).unwrap());
+    }
+    let sender = key(6).public();
+    let (status, body) =
+        stage.http(&format!("GET /v1/entries?senders={sender}&until_ms=2000"), b"").await;
+    let page: serde_json::Value = serde_json::from_slice(&body).unwrap();
+    assert_eq!(
+        (status, page["excerpts"].as_array().unwrap().len(), &page["next_height"]),
+        (200, 1, &2.into())
+    );
+    assert_eq!(
+        stage.http(&format!("GET /v1/entries?senders={sender}&since_ms=today"), b"").await.0,
+        400
+    );
+}
+
+#[tokio::test]
+async fn a_long_answer_comes_in_pages_that_end_with_whole_batches() {
+    let (_stage, chain, client) = indexed(30, &[7; 60_000]).await;
+    let pages = assert_finds(&client, &chain, query(0..50)).await;
+    assert!(pages.len() > 2);
+    assert_finds(&client, &chain, Query { from: pages[0].next_height, ..query(0..50) }).await;
+}
+
+#[tokio::test]
+async fn an_index_that_is_lost_or_damaged_is_built_again_and_a_late_feed_reads_it() {
+    let (mut stage, chain, client) = indexed(20, b"").await;
+    let dir = stage.watcher_file("senders");
+    let harms: [&dyn Fn(); 2] =
+        [&|| fs::remove_dir_all(&dir).unwrap(), &|| fs::write(dir.join("version"), "?").unwrap()];
+    for harm in harms {
+        stage.stop();
+        harm();
+        stage.start();
+        stage.until_status("indexed_height", 20.into()).await;
+        eventually("it answers", async || client.height_at(0).await.ok()).await;
+        assert_finds(&client, &chain, query(0..9)).await;
+        assert_gives_the_chosen(&stage, &chain, vec![stage.url()]).await;
+    }
+}
+
+#[tokio::test]
+async fn a_search_from_before_the_log_of_a_follower_is_refused_and_not_cut_short() {
+    let (mut stage, mut chain) = Stage::new().await;
+    grow(&mut chain);
+    stage.settle(&chain).await;
+    grow(&mut chain);
+    stage.serve(0..4, &chain);
+    stage.start();
+    stage.until_status("indexed_height", 10.into()).await;
+    let options = Options { follower_urls: vec![stage.url()], ..Options::default() };
+    let client = Client::new(stage.committee.clone(), options).unwrap();
+    let too_early = client.find_entries(Query { since_ms: 4_000, ..query([0]) }).next().await;
+    assert_eq!(too_early.unwrap_err().code(), Some(Code::Pruned));
+    assert_finds(&client, &chain, Query { since_ms: 5_000, ..query([0]) }).await;
 }

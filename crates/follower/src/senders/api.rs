@@ -1,4 +1,4 @@
-//! The feed of chosen senders. It is the feed of headers, with an excerpt in the place of each.
+//! The feed of chosen senders, and the pages of their entries, over gRPC and HTTP.
 
 use std::{convert::Infallible, future::ready, sync::Arc};
 
@@ -6,12 +6,13 @@ use axum::{
     Extension, Router,
     body::Body,
     extract::{Query, State, rejection::QueryRejection},
+    http::header::CONTENT_TYPE,
     response::IntoResponse,
     routing::get,
 };
 use bytes::Bytes;
 use futures::{
-    Stream, StreamExt, TryStreamExt,
+    StreamExt, TryStreamExt,
     stream::{self, BoxStream},
 };
 use larkspur_api::{
@@ -25,13 +26,14 @@ use larkspur_api::{
         follower_server::{Follower, FollowerServer, SERVICE_NAME},
     },
 };
-use larkspur_client::{Excerpt, Senders};
-use larkspur_logserver::{grpc, parts};
-use larkspur_proof::{CertifiedHeader, FinalRound, PublicKey, codec::Codec};
+use larkspur_client::{Excerpt, Page, Senders};
+use larkspur_logserver::parts;
+use larkspur_proof::{FinalRound, Height, PublicKey, codec::Codec};
 use serde::{Deserialize, Serialize};
 use tonic::{Request, Response, Status};
 use utoipa::{IntoParams, ToSchema};
 
+use super::feed::open;
 use crate::shared::Shared;
 
 pub fn router(shared: &Arc<Shared>) -> Router<Arc<Shared>> {
@@ -39,33 +41,7 @@ pub fn router(shared: &Arc<Shared>) -> Router<Arc<Shared>> {
     Router::new()
         .route_service(&format!("/{SERVICE_NAME}/{{method}}"), service)
         .route("/v1/excerpts", get(excerpts))
-}
-
-/// Rounds, and what `encode` makes of each batch's excerpt.
-async fn open(
-    shared: Arc<Shared>,
-    connection: Connection,
-    request: v1::FollowRequest,
-    senders: Senders,
-    encode: fn(&Excerpt) -> Vec<u8>,
-) -> Result<impl Stream<Item = Result<Item, Refusal>>, Refusal> {
-    let mut headers = Request::new(v1::FollowRequest { headers_only: true, ..request });
-    headers.extensions_mut().insert(connection.clone());
-    let responses = grpc::follow(shared.clone(), headers).await?.into_inner();
-    Ok(responses.then(move |response| {
-        let (log, connection, senders) = (shared.log.clone(), connection.clone(), senders.clone());
-        async move {
-            let height = match response?.item.ok_or(Code::Internal)? {
-                Item::CertifiedHeader(bytes) => CertifiedHeader::from_bytes(bytes)?.header.height,
-                round => return Ok(round),
-            };
-            let charged = connection.clone();
-            let encoded = log.read(&connection, move |log| {
-                Ok(charged.hold(encode(&Excerpt::of(&log.batch(height)?, &senders)).into()))
-            });
-            encoded.await.map(Item::Batch)
-        }
-    }))
+        .route("/v1/entries", get(entries))
 }
 
 fn senders_in(
@@ -96,6 +72,26 @@ impl Follower for Service {
         let items = open(self.0.clone(), connection, feed, senders, Excerpt::to_bytes).await?;
         let responses = move |item| stream::iter(parts::responses(item, in_parts).map(Ok));
         Ok(Response::new(items.map_err(Status::from).map_ok(responses).try_flatten().boxed()))
+    }
+
+    async fn find_entries(
+        &self,
+        request: Request<v1::FindEntriesRequest>,
+    ) -> Result<Response<v1::EntriesPage>, Status> {
+        let connection = Connection::of(&request)?;
+        let v1::FindEntriesRequest { senders, since_ms, until_ms, height } = request.into_inner();
+        let senders = senders_in(senders.into_iter().map(PublicKey::from_bytes))?;
+        let (until_ms, from) = (until_ms.unwrap_or(u64::MAX), Height(height));
+        let charged = connection.clone();
+        let encode =
+            move |Page { excerpts, next_height, searched_until_ms, is_last }| v1::EntriesPage {
+                excerpts: excerpts.iter().map(|it| charged.hold(it.to_bytes().into())).collect(),
+                next_height: next_height.0,
+                searched_until_ms,
+                is_last,
+            };
+        let query = larkspur_client::Query { senders, since_ms, until_ms, from };
+        Ok(Response::new(self.0.page(&connection, query, encode).await?))
     }
 }
 
@@ -180,4 +176,63 @@ fn line_of(item: Item) -> Result<Bytes, Refusal> {
         }
         Item::CertifiedHeader(_) | Item::BatchPart(_) => Err(Code::Internal.into()),
     }
+}
+
+/// What is asked of the index of senders.
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct EntriesQuery {
+    /// From 1 to 100 public keys in hexadecimal, with commas between them.
+    #[param(pattern = "^[0-9a-fA-F]{64}(,[0-9a-fA-F]{64}){0,99}$")]
+    senders: String,
+    /// The earliest log time, in Unix milliseconds.
+    since_ms: Option<u64>,
+    /// The log time at which to stop. It is not included.
+    until_ms: Option<u64>,
+    /// The lowest height. For the next page, give `next_height`.
+    height: Option<u64>,
+}
+
+/// Part of what some senders have in a span of log time.
+#[derive(Serialize, ToSchema)]
+struct EntriesPage {
+    /// An `Excerpt` in base64 for each batch that has such entries, by rising height. Verify these.
+    excerpts: Vec<String>,
+    /// Where the next page, or a feed, goes on.
+    next_height: u64,
+    /// The search has covered all log times before this.
+    searched_until_ms: u64,
+    /// Whether it has reached `until_ms`, or else the end of this follower's log.
+    is_last: bool,
+}
+
+/// Find the entries of chosen senders
+///
+/// One page of them. Ask again with `next_height` until `is_last`, also after an empty page. Nothing
+/// proves that none is left out.
+#[utoipa::path(get, path = "/v1/entries", tag = "follower", params(EntriesQuery), responses(
+    (status = 200, description = "A page.", body = EntriesPage),
+    (status = "default", description = "Pruned, not indexed yet, or refused.", body = ErrorBody),
+))]
+pub async fn entries(
+    State(shared): State<Arc<Shared>>,
+    Extension(connection): Extension<Connection>,
+    query: Result<Query<EntriesQuery>, QueryRejection>,
+) -> Result<impl IntoResponse, Refusal> {
+    let Query(EntriesQuery { senders, since_ms, until_ms, height }) = query.map_err(malformed)?;
+    let query = larkspur_client::Query {
+        senders: senders_in(senders.split(',').map(str::parse))?,
+        since_ms: since_ms.unwrap_or(0),
+        until_ms: until_ms.unwrap_or(u64::MAX),
+        from: Height(height.unwrap_or(1)),
+    };
+    let charged = connection.clone();
+    let encode = move |Page { excerpts, next_height, searched_until_ms, is_last }| {
+        let (excerpts, next_height) = (excerpts.iter().map(base64).collect(), next_height.0);
+        let json =
+            serde_json::to_vec(&EntriesPage { excerpts, next_height, searched_until_ms, is_last });
+        charged.hold(json.expect("strings and numbers are valid JSON").into())
+    };
+    Ok(([(CONTENT_TYPE, "application/json")], shared.page(&connection, query, encode).await?))
 }
