@@ -98,3 +98,8 @@ pub fn key(account: u64) -> SecretKey {
     seed[..8].copy_from_slice(&account.to_be_bytes());
     SecretKey::from_seed(&seed)
 }
+
+/// The keys of the first accounts. Deriving one costs as much as signing with it.
+pub fn keys(count: u64) -> Vec<SecretKey> {
+    (0..count).into_par_iter().map(key).collect()
+}

@@ -1,11 +1,15 @@
-//! Benchmarks of a follower and of the payments application, each against a live committee on this
+//! Benchmarks of reading the log and of the payments application, each against real processes on this
 //! machine. `docs/benchmarking.md` is the guide. Each prints a JSON report, and exits with an error
 //! if anything that it checks is wrong. Being slow is not an error.
 
+mod asking;
 mod feed;
 mod follower;
+mod history;
+mod late_feeds;
 mod latency;
 mod load;
+mod look_ups;
 mod network;
 mod payments;
 
@@ -14,10 +18,13 @@ use clap::Parser;
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-/// Measure a follower, or the payments application. It runs the binaries that are beside it.
+/// Measure the readers of the log, or the payments application. It runs the binaries that are beside it.
 #[derive(Parser)]
 enum Cli {
     Follower(follower::Args),
+    LookUps(look_ups::Args),
+    LateFeeds(late_feeds::Args),
+    History(history::Args),
     Payments(payments::Args),
 }
 
@@ -25,6 +32,9 @@ enum Cli {
 async fn main() -> anyhow::Result<()> {
     let report = match Cli::parse() {
         Cli::Follower(args) => follower::run(args).await?,
+        Cli::LookUps(args) => look_ups::run(args).await?,
+        Cli::LateFeeds(args) => late_feeds::run(args).await?,
+        Cli::History(args) => history::run(args).await?,
         Cli::Payments(args) => payments::run(args).await?,
     };
     println!("{report}");

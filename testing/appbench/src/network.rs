@@ -66,11 +66,8 @@ impl Network {
         let client = Client::new(cluster.committee().clone(), cluster.client_options(0))?;
         client.ready().await;
 
-        let mut command = Command::new("env");
-        if let Some(cores) = &args.follower_cores {
-            command.args(["taskset", "-c", cores]);
-        }
-        command.arg(binary("larkspur")?).args(["follower", "--json", "--listen=127.0.0.1:0"]);
+        let mut command = follower_command(binary("larkspur")?, args.follower_cores.as_deref());
+        command.arg("--ledger-listen=127.0.0.1:0");
         command.args(["--source", &cluster.committee().file().members[0].url]);
         command.arg("--committee").arg(cluster.layout().committee());
         command.arg("--data").arg(cluster.layout().dir().join("follower"));
@@ -78,6 +75,16 @@ impl Network {
         follower.api.poll("/v1/status", |status| status["refusing"].is_null()).await?;
         Ok(Self { follower, cluster, client })
     }
+}
+
+/// A follower on a free port, pinned to `cores` if they are given.
+pub fn follower_command(binary: PathBuf, cores: Option<&str>) -> Command {
+    let mut command = Command::new("env");
+    if let Some(cores) = cores {
+        command.args(["taskset", "-c", cores]);
+    }
+    command.arg(binary).args(["follower", "--json", "--listen=127.0.0.1:0"]);
+    command
 }
 
 /// A binary that was built beside this one.
@@ -90,6 +97,8 @@ pub fn binary(name: &str) -> Result<PathBuf> {
 /// A process that prints its URL when it starts. Dropping it sends SIGKILL.
 pub struct Server {
     pub api: Api,
+    /// That of a follower's `--ledger-listen`.
+    pub ledger_url: Option<String>,
     pub process: Child,
 }
 
@@ -98,10 +107,12 @@ impl Server {
         let mut process = command.stdout(Stdio::piped()).kill_on_drop(true).spawn()?;
         let mut lines = BufReader::new(process.stdout.take().context("no output")?).lines();
         let line = lines.next_line().await?.with_context(|| format!("{command:?} failed"))?;
-        let url = serde_json::from_str::<Value>(&line)?["url"].as_str().context("no URL")?.into();
+        let urls: Value = serde_json::from_str(&line)?;
+        let url = urls["url"].as_str().context("no URL")?.into();
+        let ledger_url = urls["ledger_url"].as_str().map(Into::into);
         // One connection, or requests that wait for a slow server would exceed its limit on them.
         let http = HttpClient::builder(TokioExecutor::new()).http2_only(true).build_http();
-        Ok(Self { api: Api { url, http }, process })
+        Ok(Self { api: Api { url, http }, ledger_url, process })
     }
 
     pub fn usage(&self) -> Result<Usage> {

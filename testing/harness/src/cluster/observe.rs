@@ -243,7 +243,12 @@ impl Cluster {
         members.map(|(.., usage)| usage).collect()
     }
 
-    /// The same with the ledger, and with the number of each process that runs.
+    /// What the stand-in ledger has used so far.
+    pub fn ledger_usage(&mut self) -> Option<Usage> {
+        Some(self.servers.get_mut(&Node::Ledger)?.process.usage())
+    }
+
+    /// What each honest member and the ledger have used, with the number of each process that runs.
     pub(crate) fn usage_by_node(&mut self) -> Vec<(Node, Option<u32>, Usage)> {
         let is_honest = |node: Node| node.member().is_none_or(|id| !self.attackers.contains(id));
         let honest = self.servers.iter_mut().filter(|&(&node, _)| is_honest(node));

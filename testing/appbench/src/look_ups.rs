@@ -1,0 +1,90 @@
+//! What a look-up and a settlement proof of a random transaction cost, at each kind of node.
+
+use std::{
+    sync::{Arc, Mutex},
+    time::Duration,
+};
+
+use anyhow::{Context, Result};
+use larkspur_client::proof::{MemberId, Position, TxId};
+use larkspur_harness::cluster::Usage;
+use serde::Serialize;
+use serde_json::{Value, json};
+use tokio::time::{sleep, timeout};
+
+use crate::{
+    asking,
+    load::{Load, keys},
+    network::{self, DEADLINE, Network},
+};
+
+const PAYLOAD_BYTES: usize = 256;
+/// After this long, no node has a batch in memory.
+const RECENT: Duration = Duration::from_secs(3);
+
+/// Measure look-ups at a member and a follower, and settlement proofs at the ledger and a follower
+///
+/// The load is played first. Its rate sets the size of a batch.
+#[derive(clap::Args, Serialize)]
+pub struct Args {
+    #[command(flatten)]
+    #[serde(flatten)]
+    network: network::Args,
+    /// How long each server is asked, for each kind of question
+    #[arg(long, default_value_t = 3)]
+    trial_seconds: u64,
+    /// Then offer the follower twice what it has answered, on this many connections
+    #[arg(long, default_value_t = 8_000)]
+    crowd: usize,
+}
+
+pub async fn run(args: Args) -> Result<Value> {
+    let mut network = Network::start(&args.network).await?;
+    let (confirmed, batches) = play(&network, &args.network).await?;
+    let confirmed = Arc::new(confirmed);
+    let (file, mut report) = (
+        network.cluster.committee().file().clone(),
+        json!({ "arguments": args, "mean_batch": batches }),
+    );
+    let member = network.cluster.pid(MemberId(0)).context("no member")?.to_string();
+    for (name, ask) in asking::BY_ID_AND_POSITION {
+        let questions = asking::at_random(confirmed.clone(), ask);
+        let (seconds, Network { follower, cluster, .. }) = (args.trial_seconds, &mut network);
+        let settled_url = follower.ledger_url.as_ref().context("no URL")?;
+        let of_member = || Usage::of(&member).context("a member has died");
+        let of_ledger = || cluster.ledger_usage().context("the ledger has died");
+        let at_follower =
+            asking::saturate(&follower.api.url, &questions, seconds, || follower.usage()).await?;
+        let twice = (args.crowd, 2 * at_follower.answered_a_second.max(1));
+        report[name] = json!({
+            "member": asking::saturate(&file.members[0].url, &questions, seconds, of_member).await?,
+            "follower": at_follower,
+            "ledger_settlement": asking::saturate(&file.ledger.url, &questions, seconds, of_ledger).await?,
+            "follower_settlement": asking::saturate(settled_url, &questions, seconds, || follower.usage()).await?,
+            "follower_offered_twice": asking::offer(&follower.api.url, &questions, twice, seconds, || follower.usage()).await?,
+        });
+    }
+    Ok(report)
+}
+
+/// Plays the load until it is settled and on disk. Returns what was confirmed, and the mean size of a batch.
+async fn play(network: &Network, args: &network::Args) -> Result<(Vec<(TxId, Position)>, usize)> {
+    let (ids, keys) = (Arc::new(Mutex::new(Vec::new())), keys(1_000));
+    let (count, rate, noted) = (args.rate * args.seconds, args.rate, ids.clone());
+    let make = move |number| (keys[number as usize % keys.len()].clone(), vec![0; PAYLOAD_BYTES]);
+    let sent = move |_, id, _| noted.lock().expect("nothing panics").push(id);
+    let outcomes = Load { count, rate, make, sent }.play(&network.client).await?;
+    let mut heights = Vec::from_iter(outcomes.iter().flatten().map(|it| it.height));
+    heights.sort_unstable();
+    heights.dedup();
+    let last = heights.last().context("nothing was confirmed")?.0;
+    let has_settled = |status: &Value| status["settled"]["settled_height"].as_u64() >= Some(last);
+    timeout(DEADLINE, network.follower.api.poll("/v1/status", has_settled)).await??;
+    sleep(RECENT).await;
+    let ids = std::mem::take(&mut *ids.lock().expect("nothing panics"));
+    let confirmed = Vec::from_iter(
+        ids.into_iter().zip(outcomes).filter_map(|(id, it)| Some((id, it?.position))),
+    );
+    let mean_batch = confirmed.len() / heights.len();
+    Ok((confirmed, mean_batch))
+}
