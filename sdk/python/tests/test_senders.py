@@ -89,8 +89,29 @@ async def test_no_changed_byte_of_an_excerpt_passes(dev, followers):
 
 async def test_it_needs_a_follower_and_a_list_of_keys(dev):
     async with Client(dev.committee) as client:
-        with pytest.raises(Refusal, match="unknown_path"):
+        with pytest.raises(Refusal, match=r"unknown_path.*follower_urls"):
             await anext(client.follow_senders(CHOSEN))
         for senders in ([], CHOSEN[0], [CHOSEN[0].hex()], [bytes([n] * 32) for n in range(101)]):
             with pytest.raises(ValueError):
                 client.follow_senders(senders)
+
+
+async def test_pages_give_a_span_of_time_whichever_follower_is_down(dev, followers):
+    start = max([await newest_height(dev, url) for url in followers])
+    async with Client(dev.committee, Options(follower_urls=list(followers))) as client:
+        _, expected, later = [await send(client, count) for count in (5, 501, 5)]
+        times = [it.certified.header.log_time_ms for it in (expected[0], later[0])]
+        span = {"since_ms": times[0], "until_ms": times[1], "from_height": start}
+        next(iter(followers.values())).kill()
+        pages = []
+        while not pages or pages[-1].searched_until_ms < times[1]:
+            pages = [page async for page in client.find_entries(CHOSEN, **span)]
+        excerpts = [excerpt for page in pages for excerpt in page.excerpts]
+        given = [entry for excerpt in excerpts for entry in excerpt.entries]
+        assert given == [(it.position, it.transaction) for it in expected]
+        assert pages[-1].next_height == later[0].certified.header.height
+
+        [process.kill() for process in followers.values()]
+        [process.wait() for process in followers.values()]
+        with pytest.raises(Refusal, match="unreachable"):
+            await anext(client.find_entries(CHOSEN, **span))

@@ -16,6 +16,7 @@ import { about, binary, type Json, type Key, open, pathOf, readJson } from "./ht
 import { type Answer, Members } from "./members.js";
 import { Newest } from "./newest.js";
 import { type Carrier, OrderedStream, type StreamOptions } from "./ordered.js";
+import { type FindOptions, type Page, Pages } from "./pages.js";
 import { Posts } from "./posts.js";
 import type { Committee } from "./proof/committee.js";
 import { Committees, type Trusted } from "./proof/epochs.js";
@@ -163,15 +164,20 @@ export class Client {
     this.#epochs.watchLedger();
     this.#epochs.throwIfStopped();
     const { committees } = this;
+    // HTTP requests overtake each other, and the later transactions would be refused.
+    const posts = new Map<string, Posts>();
+    const postsTo = (url: string) => this.#postsTo(url, posts, { inTurn: true });
     const carrier: Carrier = {
       get committee() {
         return committees.newest;
       },
       members: this.#members,
       slots: this.#slots,
-      call: (url, transaction, onSilence) => this.#send(url, transaction, onSilence),
-      // HTTP requests overtake each other, and the later transaction would be refused.
-      maxInFlight: (url) => (this.#submitterTo(url) ? this.#maxInFlight : 1),
+      call: (url, transaction, onSilence) =>
+        this.#submitterTo(url)?.submit(transaction, onSilence) ??
+        this.#post(postsTo(url), transaction),
+      maxInFlight: this.#maxInFlight,
+      keepsOrder: (url) => this.#submitterTo(url) !== undefined || postsTo(url).keepsOrder,
     };
     const { timeoutMs = DEFAULT_TIMEOUT_MS, lifetimeMs } = options;
     return new OrderedStream(carrier, sender, timeoutMs, lifetimeMs);
@@ -232,6 +238,15 @@ export class Client {
   }
 
   /**
+   * What some senders have in a span of log time, from the index of any of the `followerUrls`. A
+   * follower can leave an entry out unnoticed, so absence from the pages proves nothing.
+   */
+  findEntries(options: FindOptions): AsyncGenerator<Page, void> {
+    this.#epochs.watchLedger();
+    return new Pages(this.#epochs, this.options.followerUrls ?? [], options).all();
+  }
+
+  /**
    * How far behind a reader is whose last batch has this log time. It is measured against this
    * machine's clock, or against the newest header that a member has proved to be certified if that
    * is later. So no member can make it smaller.
@@ -260,12 +275,20 @@ export class Client {
   }
 
   #send(url: string, transaction: Transaction, onSilence: () => void): Call<Preconfirmation> {
-    return this.#submitterTo(url)?.submit(transaction, onSilence) ?? this.#post(url, transaction);
+    return (
+      this.#submitterTo(url)?.submit(transaction, onSilence) ??
+      this.#post(this.#postsTo(url, this.#posts), transaction)
+    );
   }
 
-  #post(url: string, transaction: Transaction): Call<Preconfirmation> {
-    const posts = this.#posts.get(url) ?? new Posts(url, this.#token, this.#certificate);
-    this.#posts.set(url, posts);
+  #postsTo(url: string, all: Map<string, Posts>, { inTurn = false } = {}): Posts {
+    const posts = all.get(url) ?? new Posts(url, this.#token, this.#certificate, inTurn);
+    all.set(url, posts);
+    return posts;
+  }
+
+  #post(posts: Posts, transaction: Transaction): Call<Preconfirmation> {
+    const { url } = posts;
     return abortable(async (signal) =>
       this.#verify(url, transaction.id, this.#certificate, await posts.submit(transaction, signal)),
     );

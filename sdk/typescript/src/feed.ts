@@ -74,17 +74,9 @@ export class Feed {
     node?: EthereumNode,
   ) {
     const { senders, headersOnly } = options;
-    const areKeys = Array.isArray(senders) && senders.every((it) => /^[0-9a-f]{64}$/.test(it));
-    if (
-      senders !== undefined &&
-      (!areKeys || senders.length === 0 || senders.length > MAX_SENDERS)
-    ) {
-      throw new RangeError(
-        `senders must list 1 to ${MAX_SENDERS} keys of 64 hex digits in lower case`,
-      );
-    }
+    if (senders !== undefined) checkSenders(senders);
     if (senders && headersOnly) throw new RangeError("give either senders or headersOnly");
-    this.#firstHeight = heightOf(options.fromHeight);
+    this.#firstHeight = wholeNumber(options.fromHeight, "fromHeight");
     this.#watch = new LedgerWatch(epochs, this.#settlement, node);
     this.verifier = epochs.verifier;
   }
@@ -267,12 +259,21 @@ export class Feed {
   }
 }
 
-/** A height that was saved as JSON comes back as a string or a number. */
-function heightOf(given: FollowOptions["fromHeight"]): bigint | undefined {
+export function checkSenders(senders: readonly Hex[]): void {
+  const areKeys = Array.isArray(senders) && senders.every((it) => /^[0-9a-f]{64}$/.test(it));
+  if (!areKeys || senders.length === 0 || senders.length > MAX_SENDERS) {
+    throw new RangeError(
+      `senders must list 1 to ${MAX_SENDERS} keys of 64 hex digits in lower case`,
+    );
+  }
+}
+
+/** A height or a time that was saved as JSON comes back as a string or a number. */
+export function wholeNumber(given: FollowOptions["fromHeight"], name: string): bigint | undefined {
   if (given === undefined || given === null) return undefined;
   const isRounded = typeof given === "number" && !Number.isSafeInteger(given);
   if (isRounded || !/^\d+$/.test(String(given)) || BigInt(given) >= 2n ** 64n) {
-    throw new RangeError("fromHeight must be a whole number from 0 to 2 ** 64 - 1");
+    throw new RangeError(`${name} must be a whole number from 0 to 2 ** 64 - 1`);
   }
   return BigInt(given);
 }

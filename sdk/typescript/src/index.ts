@@ -61,6 +61,7 @@ export {
   type InclusionStatus,
 } from "./ledger.js";
 export type { OrderedStream, StreamOptions } from "./ordered.js";
+export type { FindOptions, Page } from "./pages.js";
 export { SettledElsewhere } from "./settled.js";
 export { type Code, Refusal, type Retry } from "./refusal.js";
 export type { Token } from "./transport.js";

@@ -44,8 +44,10 @@ export interface Carrier {
   readonly members: Members;
   readonly slots: Slots;
   call(url: string, transaction: Transaction, onSilence: () => void): Call<Preconfirmation>;
-  /** The most to send this member at once. */
-  maxInFlight(url: string): number;
+  /** The most to send a member at once. */
+  readonly maxInFlight: number;
+  /** Whether a call now would reach this member after all earlier ones. */
+  keepsOrder(url: string): boolean;
 }
 
 /** One transaction of a stream, until it has its outcome. */
@@ -218,12 +220,10 @@ export class OrderedStream {
     if (!url) return;
     // With nothing in flight there is no gap: the refusal was of a copy that was left behind.
     this.#hasGap &&= this.#sentCount > 0;
-    const window = Math.min(
-      this.#isProbing ? MIN_WINDOW : this.#window,
-      this.#carrier.maxInFlight(url),
-    );
+    const window = Math.min(this.#isProbing ? MIN_WINDOW : this.#window, this.#carrier.maxInFlight);
     for (let item; (item = this.#unsent) && this.#sentCount < window; this.#sentCount += 1) {
       if (item !== head && (this.#hasGap || !(item.namesPrevious || item.hasEnded))) break;
+      if (item !== head && !this.#carrier.keepsOrder(url)) break;
       if (this.#isHedging && !this.#carrier.members.mayCopy(item.open)) break;
       this.#unsent = item.next;
       if (!item.hasEnded) this.#ask(url, item, item === head);

@@ -24,21 +24,35 @@ interface Group {
 export class Posts {
   #hasPostedThisTurn = false;
   #filling: Group | undefined;
+  /** The newest group, until it has its answers. */
+  #unanswered: Group | undefined;
+  #takesGroups = true;
 
   constructor(
     readonly url: string,
     readonly token: Token | undefined,
     readonly certificate: CertificateKind,
+    /** For a stream, which submits only while `keepsOrder` holds. */
+    readonly inTurn = false,
   ) {}
 
-  /** The member's confirmation, not verified. The first transaction of a turn goes at once, alone. */
+  /** Whether a transaction would join the only request that has no answer yet, or begin one. */
+  get keepsOrder(): boolean {
+    return this.#takesGroups && this.#unanswered === this.#filling;
+  }
+
+  /**
+   * The member's confirmation, not verified. The first transaction of a turn goes at once, alone,
+   * unless it is a stream's.
+   */
   async submit(transaction: Transaction, signal: AbortSignal): Promise<Json> {
-    if (this.#hasPostedThisTurn) {
+    if (this.#hasPostedThisTurn || this.inTurn) {
       try {
         return await this.#join(transaction, signal);
       } catch (error) {
         // Clients are upgraded before members, and the first release takes only one at a time.
         if (!(error instanceof Refusal && error.code === "unknown_path")) throw error;
+        this.#takesGroups = false;
       }
     } else {
       this.#hasPostedThisTurn = true;
@@ -60,19 +74,25 @@ export class Posts {
       group.controller.abort();
     });
     const answer = (await group.answers)[number];
+    this.#takesGroups = true;
     if (!answer?.preconfirmation) throw refusalIn(answer ?? {});
     return answer;
   }
 
   #newGroup(): Group {
     const controller = new AbortController();
-    const answers = nextTurn().then(async () => {
+    const send = async () => {
       if (this.#filling === group) this.#filling = undefined;
       const transactions = group.transactions.map(({ bytes }) => toBase64(bytes));
       return readJsonList(await this.#post("/v1/submissions", { transactions }, controller.signal));
-    });
+    };
+    const answers = nextTurn()
+      .then(send)
+      .finally(() => {
+        if (this.#unanswered === group) this.#unanswered = undefined;
+      });
     const group: Group = { transactions: [], answers, controller, bytes: 0, cancelled: 0 };
-    return group;
+    return (this.#unanswered = group);
   }
 
   async #post(path: string, body: Json, signal: AbortSignal) {

@@ -69,6 +69,16 @@ test("over HTTP, and with more than maxInFlight, a stream keeps its order", asyn
   await client.ready();
 });
 
+test("over HTTP, a stream sends many in each request, and keeps their order", async (t) => {
+  const { client } = await connect(t, { httpOnly: true });
+  const stream = client.stream(sender);
+  const sent = Array.from({ length: 1_200 }, (_, n) => stream.sign(`${n}`));
+  const outcomes = await Promise.all(sent.map((transaction) => stream.submit(transaction)));
+  const heights = new Set(outcomes.map((it) => it.preconfirmation.certified.header.height));
+  assert.ok(heights.size < sent.length / 10, `they took ${heights.size} batches`);
+  await assertIsTheLog(client, sent);
+});
+
 test("a stream breaks at a predecessor that was never sent, and sends nothing more", async (t) => {
   const { committee, client } = await connect(t, { hedgeAfterMs: 30_000 });
   let stream = client.stream(sender);

@@ -49,6 +49,33 @@ test("it gives just their entries, each with a proof", async () => {
   await assertGives(client, [...(await send(1)), ...(await send(501))]);
 });
 
+test("pages give a span of time, and a follower that gives another span is left", async (t) => {
+  const [earlier, expected, later] = [await send(5), await send(501), await send(5)];
+  await assertGives(client, [...earlier, ...expected, ...later]);
+  const [sinceMs, untilMs] = [expected, later].map(([it]) => it.certified.header.logTimeMs);
+  const fromHeight = earlier[0].certified.header.height;
+  const read = async (followerUrls) => {
+    const search = new Client(committee, { followerUrls });
+    for (;;) {
+      const pages = [];
+      for await (const page of search.findEntries({ senders, sinceMs, untilMs, fromHeight })) {
+        pages.push(page);
+      }
+      if (pages.at(-1).searchedUntilMs < untilMs) continue;
+      assert.equal(pages.at(-1).nextHeight, later[0].certified.header.height);
+      return pages.flatMap((page) => page.batches.flatMap(({ entries }) => entries.map(summary)));
+    }
+  };
+  assert.deepEqual(await read([follower]), expected.map(summary));
+
+  const query = `senders=${senders}&height=${fromHeight}`;
+  const wider = await (await fetch(`${follower}/v1/entries?${query}`)).text();
+  const [liar] = (await serve(t, (response) => response.end(wider))).urls;
+  assert.deepEqual(await read([liar, follower]), expected.map(summary));
+  await assert.rejects(read([liar]), /other heights or times/);
+  assert.throws(() => new Client(committee).findEntries({ senders }), /followerUrls/);
+});
+
 test("a follower that changes an excerpt, or adds another sender's entry, is left", async (t) => {
   const expected = await send(5);
   await assertGives(client, expected);

@@ -40,6 +40,7 @@ from ._ledger import (
 from ._members import Options
 from ._order import Order
 from ._ordered import OrderedStream
+from ._pages import Page
 from ._stream import Token
 from ._submit import Confirmed, Outcome, Refused, Unknown
 from ._transaction import RemoteKey, SenderKey, Transaction
@@ -80,6 +81,7 @@ __all__ = [
     "Order",
     "OrderedStream",
     "Outcome",
+    "Page",
     "Paid",
     "Parameters",
     "Payment",

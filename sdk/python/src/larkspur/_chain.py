@@ -239,10 +239,10 @@ class ConfirmedHeader:
             require(is_near, "malformed", "the voucher is too far above its header")
         require(len(self.signers) >= committee.quorum, "too_few_signers", "no quorum signed")
         require(self.signers[-1] < len(committee.members), "bad_signature", "no such member")
-        keys = (committee.members[signer].certifying_key for signer in self.signers)
         is_early = self.kind == CertificateKind.EARLY
         message = tagged_hash(b"early", signed.digest) if is_early else signed.digest
-        holds = bls(sum(keys, G2Point.identity()), SIG, message, self.signature)
+        is_signed = _is_signed_voucher if self.voucher else _is_signed
+        holds = is_signed(_Same(committee), self.signers, message, self.signature)
         require(holds, "bad_signature", "the committee's signature is wrong")
 
     def check_clock(self, now_ms: int | None = None) -> None:
@@ -251,6 +251,22 @@ class ConfirmedHeader:
         ahead_ms = signed.log_time_ms - (time.time_ns() // 1_000_000 if now_ms is None else now_ms)
         message = "its log time is over five minutes ahead of this machine's clock"
         require(ahead_ms <= _MAX_CLOCK_ERROR_MS, "future_time", message)
+
+
+@dataclass(frozen=True, slots=True)
+class _Same:
+    """A committee as a key that is quick to hash."""
+
+    committee: Committee = field(hash=False)
+
+
+def _is_signed(by: _Same, signers: tuple[int, ...], message: bytes, signature: bytes) -> bool:
+    keys = (by.committee.members[signer].certifying_key for signer in signers)
+    return bls(sum(keys, G2Point.identity()), SIG, message, signature)
+
+
+# The batches of a page share a few vouchers.
+_is_signed_voucher = lru_cache(16)(_is_signed)
 
 
 @dataclass(frozen=True, slots=True)

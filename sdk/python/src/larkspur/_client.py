@@ -38,12 +38,13 @@ from ._ledger import (
 from ._members import Members, Options
 from ._newest import Newest
 from ._ordered import OrderedStream
+from ._pages import Page, pages
 from ._rpc import Response, Server, as_refusal
 from ._search import LogSearch
 from ._submit import Outcome, Submission
 from ._transaction import RemoteKey, SenderKey, Transaction, default_lifetime_ms
 from ._verifier import Paid, Verifier, claimed_round
-from .v1 import common_pb2, ledger_pb2, member_pb2
+from .v1 import common_pb2, follower_pb2, ledger_pb2, member_pb2
 
 T = TypeVar("T")
 
@@ -356,15 +357,40 @@ class Client:
 
         It needs `Options.follower_urls`. A follower can leave an entry out unnoticed.
         """
+        keys = self._chosen(senders)
+        verify = partial(self.verifier.excerpt, senders=keys)
+        feed = Feed(self._sources, self._newest, self._poll_round, verify, False, start, keys)
+        return feed.items()
+
+    def find_entries(
+        self,
+        senders: Iterable[bytes],
+        *,
+        since_ms: int = 0,
+        until_ms: int | None = None,
+        from_height: int = 1,
+    ) -> AsyncGenerator[Page, None]:
+        """What these public keys have from the log time `since_ms` to just before `until_ms`.
+
+        It needs `Options.follower_urls`. To resume, give the last page's `next_height`. A follower
+        can leave an entry out unnoticed, so absence from the pages proves nothing.
+        """
+        request = follower_pb2.FindEntriesRequest(
+            senders=self._chosen(senders),
+            since_ms=since_ms,
+            until_ms=2**64 - 1 if until_ms is None else until_ms,
+            height=max(from_height, 1),
+        )
+        return pages(self._sources, request)
+
+    def _chosen(self, senders: Iterable[bytes]) -> frozenset[bytes]:
         keys = frozenset(senders)
         are_keys = all(isinstance(key, bytes) and len(key) == 32 for key in keys)
         if not (are_keys and 0 < len(keys) <= _MAX_SENDERS):
             raise ValueError(f"senders must list 1 to {_MAX_SENDERS} public keys of 32 bytes")
         if not self.options.follower_urls:
             raise Refusal("unknown_path", "only followers serve this: set Options.follower_urls")
-        verify = partial(self.verifier.excerpt, senders=keys)
-        feed = Feed(self._sources, self._newest, self._poll_round, verify, False, start, keys)
-        return feed.items()
+        return keys
 
     def staleness_s(self, log_time_ms: int) -> float:
         """How far behind a reader is whose last batch has this log time.
