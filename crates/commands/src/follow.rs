@@ -1,10 +1,11 @@
+use anyhow::anyhow;
 use base64::{Engine, prelude::BASE64_STANDARD};
-use larkspur_client::{Options, Start, Update};
-use larkspur_proof::{Batch, FinalRound, Header, Height, Position};
+use larkspur_client::{Client, Excerpt, Feed, Options, Query, Senders, Start, Update};
+use larkspur_proof::{Batch, FinalRound, Header, Height, Position, PublicKey, Transaction};
 use serde_json::json;
 
 use crate::{
-    common::{Output, Result, TrustArgs},
+    common::{Exit, Failure, Output, Result, TrustArgs, parse_time, while_busy},
     user,
 };
 
@@ -21,6 +22,17 @@ pub struct Args {
     /// Start at this batch
     #[arg(long, value_name = "HEIGHT", conflicts_with = "from")]
     from_height: Option<u64>,
+    /// Start at this log time, which a follower looks up: a date in UTC, an RFC 3339 time, or Unix
+    /// milliseconds
+    #[arg(long, value_name = "TIME", value_parser = parse_time, requires = "source")]
+    #[arg(conflicts_with_all = ["from", "from_height"])]
+    since: Option<u64>,
+    /// Stop just before this log time
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    until: Option<u64>,
+    /// Print only this public key's transactions. Repeat it to name up to 100. A follower can leave one out
+    #[arg(long, value_name = "KEY", conflicts_with_all = ["settled", "batches"])]
+    sender: Vec<PublicKey>,
     /// Print one line for each batch, instead of each transaction
     // Gains far less output. Off because it hides the transactions. Use it to watch a busy log. Not
     // measured, and no journal entry.
@@ -50,20 +62,127 @@ pub async fn run(args: Args, output: Output) -> Result {
     )?;
     let by_height = args.from_height.map(|height| Start::Height(Height(height)));
     let start = args.from.map(Start::Position).or(by_height).unwrap_or(Start::Newest);
-    let mut feed = if args.settled { client.follow_settled(start) } else { client.follow(start) };
-    let mut left = args.limit.unwrap_or(usize::MAX);
-    while left > 0 {
-        left -= match feed.next().await.map_err(user::explain)? {
-            Update::Settled(round) => print_round(&round, output).map(|()| 0)?,
-            Update::Batch(batch) if args.batches => {
-                print_header(batch.header(), output).map(|()| 1)?
-            }
-            Update::Batch(batch) => {
-                print_entries(&batch, args.from.unwrap_or_default(), left, output)?
-            }
+    let mut printer = Printer {
+        output,
+        from: args.from.unwrap_or_default(),
+        since_ms: args.since.unwrap_or(0),
+        until_ms: args.until.unwrap_or(u64::MAX),
+        left: args.limit.unwrap_or(usize::MAX),
+    };
+    if !args.sender.is_empty() {
+        let senders = Senders::new(args.sender)?;
+        let start = match args.since {
+            Some(_) => printer.print_pages(&client, senders.clone()).await?,
+            None => start,
         };
+        let print = |printer: &mut Printer, it: &Excerpt| {
+            printer.print_entries(it.header(), it.positions())
+        };
+        return printer.print_feed(client.follow_senders(senders, start), print).await;
     }
-    Ok(())
+    let start = match args.since {
+        Some(since_ms) => start_before(&client, since_ms).await?,
+        None => start,
+    };
+    let feed = if args.settled { client.follow_settled(start) } else { client.follow(start) };
+    let print = |printer: &mut Printer, batch: &Batch| {
+        let header = batch.header();
+        if args.since.is_some()
+            && start == Start::Height(header.height)
+            && header.log_time_ms >= printer.since_ms
+        {
+            let error = anyhow!("the follower has named too late a batch for --since");
+            return Err(Failure::new(Exit::Invalid, error).advise("give --source another follower"));
+        }
+        match args.batches {
+            true => printer.print_batch(header),
+            false => printer.print_entries(header, batch.positions()),
+        }
+    };
+    printer.print_feed(feed, print).await
+}
+
+/// The last batch before `since_ms`, so that its log time shows that the follower has skipped none.
+async fn start_before(client: &Client, since_ms: u64) -> Result<Start> {
+    let first = while_busy(async || client.height_at(since_ms).await).await;
+    Ok(Start::Height(Height(first.map_err(user::explain_search)?.0.saturating_sub(1))))
+}
+
+/// Prints what lies within the bounds that were given.
+struct Printer {
+    output: Output,
+    from: Position,
+    since_ms: u64,
+    until_ms: u64,
+    /// How many more lines are wanted. It is 0 once `until_ms` is reached.
+    left: usize,
+}
+
+impl Printer {
+    async fn print_feed<T>(
+        &mut self,
+        mut feed: Feed<T>,
+        print: impl Fn(&mut Self, &T) -> Result,
+    ) -> Result {
+        while self.left > 0 {
+            match feed.next().await.map_err(user::explain)? {
+                Update::Settled(round) => print_round(&round, self.output)?,
+                Update::Batch(batch) => print(self, &batch)?,
+            }
+        }
+        Ok(())
+    }
+
+    /// Prints what a follower's index has so far, and returns where a feed goes on.
+    async fn print_pages(&mut self, client: &Client, senders: Senders) -> Result<Start> {
+        let query =
+            Query { since_ms: self.since_ms, until_ms: self.until_ms, ..Query::of(senders) };
+        let (mut pages, mut next) = (client.find_entries(query), Height(1));
+        while self.left > 0
+            && let Some(page) =
+                while_busy(async || pages.next().await).await.map_err(user::explain_search)?
+        {
+            page.excerpts
+                .iter()
+                .try_for_each(|it| self.print_entries(it.header(), it.positions()))?;
+            if page.searched_until_ms >= self.until_ms {
+                self.left = 0;
+            }
+            next = page.next_height;
+        }
+        Ok(Start::Height(next))
+    }
+
+    fn wants(&mut self, header: &Header) -> bool {
+        if header.log_time_ms >= self.until_ms {
+            self.left = 0;
+        }
+        self.left > 0 && header.log_time_ms >= self.since_ms
+    }
+
+    fn print_batch(&mut self, header: &Header) -> Result {
+        if self.wants(header) {
+            print_header(header, self.output)?;
+            self.left -= 1;
+        }
+        Ok(())
+    }
+
+    fn print_entries<'a>(
+        &mut self,
+        header: &Header,
+        entries: impl Iterator<Item = (Position, &'a Transaction)>,
+    ) -> Result {
+        if self.wants(header) {
+            for (position, transaction) in
+                entries.filter(|&(at, _)| at >= self.from).take(self.left)
+            {
+                print_entry(header, position, transaction, self.output)?;
+                self.left -= 1;
+            }
+        }
+        Ok(())
+    }
 }
 
 fn print_round(round: &FinalRound, output: Output) -> Result {
@@ -85,20 +204,19 @@ fn print_header(header: &Header, output: Output) -> Result {
     )
 }
 
-/// Prints at most `limit` transactions, none before `from`, and returns how many.
-fn print_entries(batch: &Batch, from: Position, limit: usize, output: Output) -> Result<usize> {
-    let (header, mut printed) = (batch.header(), 0);
-    for (position, transaction) in batch.positions().filter(|&(at, _)| at >= from).take(limit) {
-        let (id, payload) = (transaction.id(), transaction.payload());
-        output.print_or_stop(
-            &json!({
-                "type": "transaction", "position": position, "id": id, "height": header.height,
-                "forced": position < header.first.plus(header.forced),
-                "sender": transaction.sender(), "payload_base64": BASE64_STANDARD.encode(payload),
-            }),
-            format_args!("{:<12} {id} {}", position.to_string(), user::preview(payload)),
-        )?;
-        printed += 1;
-    }
-    Ok(printed)
+fn print_entry(
+    header: &Header,
+    position: Position,
+    transaction: &Transaction,
+    output: Output,
+) -> Result {
+    let (id, payload) = (transaction.id(), transaction.payload());
+    output.print_or_stop(
+        &json!({
+            "type": "transaction", "position": position, "id": id, "height": header.height,
+            "log_time_ms": header.log_time_ms, "forced": position < header.first.plus(header.forced),
+            "sender": transaction.sender(), "payload_base64": BASE64_STANDARD.encode(payload),
+        }),
+        format_args!("{:<12} {id} {}", position.to_string(), user::preview(payload)),
+    )
 }

@@ -14,6 +14,7 @@ mod ledger;
 mod order;
 mod pay;
 mod receipt;
+mod reconcile;
 mod sender_key;
 mod settle;
 mod status;
@@ -38,6 +39,7 @@ pub enum UserCommand {
     Upgrade(upgrade::Args),
     Settle(settle::Args),
     Receipt(receipt::Args),
+    Reconcile(reconcile::Args),
     Status(status::Args),
     Fate(fate::Args),
     Follow(follow::Args),
@@ -59,6 +61,7 @@ impl UserCommand {
             Self::Settle(args) => settle::run(args, output),
             Self::Receipt(args) => receipt::run(args, output),
             Self::Status(args) => status::run(args, output),
+            Self::Reconcile(args) => reconcile::run(args, output),
             Self::Fate(args) => fate::run(args, output),
             Self::Follow(args) => follow::run(args, output),
             Self::Force(args) => force::run(args, output),

@@ -15,6 +15,11 @@ use crate::stage::{BINARY, Stage, committee_of, larkspur, within};
 
 /// Starts a follower in the cluster's directory, and gives the URL of its ledger API.
 pub async fn start_follower(stage: &Stage, arguments: &str) -> (Child, String) {
+    let (follower, urls) = start_follower_with_urls(stage, arguments).await;
+    (follower, urls["ledger_url"].as_str().unwrap().to_owned())
+}
+
+pub async fn start_follower_with_urls(stage: &Stage, arguments: &str) -> (Child, Value) {
     let fixed = "--json follower --committee committee.json --max-connections 99 \
                  --listen 127.0.0.1:0 --ledger-listen 127.0.0.1:0";
     let mut command = Command::new(BINARY);
@@ -22,7 +27,7 @@ pub async fn start_follower(stage: &Stage, arguments: &str) -> (Child, String) {
     command.current_dir(stage.cluster.layout().dir()).stdin(Stdio::null()).stdout(Stdio::piped());
     let mut follower = command.kill_on_drop(true).spawn().unwrap();
     let urls = urls_of(&mut follower).await;
-    (follower, urls["ledger_url"].as_str().unwrap().to_owned())
+    (follower, urls)
 }
 
 async fn urls_of(follower: &mut Child) -> Value {

@@ -19,6 +19,7 @@ mod known_issues;
 mod old_ledger;
 mod operators;
 mod ports;
+mod reconcile;
 mod restores;
 mod schedules;
 mod settlement;

@@ -8,6 +8,7 @@ mod output;
 mod parameters;
 mod patience;
 mod serving;
+mod time;
 
 pub use committee::{CommitteeArg, TrustArgs};
 pub use ethereum::{AccountArgs, NAME_A_NODE, NodeArg, for_client, open_node};
@@ -15,8 +16,9 @@ pub use failure::{Advise, Exit, Failure, Result};
 pub use logs::{LogFormat, Stderr};
 pub use output::Output;
 pub use parameters::ParameterArgs;
-pub use patience::once_caught_up;
+pub use patience::{once_caught_up, while_busy};
 pub use serving::{
     affordable_connections, bind, on_hangup, reload_tls_on_hangup, reserve_descriptors,
     stop_signal, survive_hangups,
 };
+pub use time::parse_time;

@@ -81,6 +81,17 @@ pub fn explain(error: Error) -> Failure {
     }
 }
 
+/// The same for a search of a follower's index.
+pub fn explain_search(error: Error) -> Failure {
+    let advice = match error.code() {
+        Some(Code::UnknownPath) => "give --source the URL of a follower, as members have no index",
+        Some(Code::Pruned) => "give a later --since, or a follower that keeps more of the log",
+        Some(Code::Unreachable) => "check that a follower runs at --source, and run this again",
+        _ => return explain(error),
+    };
+    explain(error).advise(advice)
+}
+
 /// Writes the proof of a contradiction to the current directory, and says where.
 fn keep(contradiction: &Contradiction) -> anyhow::Result<String> {
     let files = match contradiction {
