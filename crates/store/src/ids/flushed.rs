@@ -50,6 +50,10 @@ impl Flushed {
         self.runs.iter().any(|it| it.id == run.id)
     }
 
+    pub fn run_count(&self) -> usize {
+        self.runs.len()
+    }
+
     pub fn lists(&self, number: u64) -> bool {
         self.runs.binary_search_by_key(&number, |run| run.number).is_ok()
     }

@@ -5,6 +5,7 @@ mod flushed;
 mod index;
 mod memtable;
 mod run;
+mod searchable;
 mod unrestored;
 mod watermark;
 

@@ -104,6 +104,11 @@ impl Run {
         run.rewrite(directory, slots, Omission::default()).map(|()| run)
     }
 
+    /// The first and the last second in which its ids expire.
+    pub fn buckets(&self) -> (u64, u64) {
+        (self.first_bucket, self.last_bucket)
+    }
+
     pub fn may_have(&self, key: Key) -> bool {
         (self.first_bucket..=self.last_bucket).contains(&key.bucket)
     }
