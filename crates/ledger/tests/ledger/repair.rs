@@ -77,7 +77,12 @@ async fn a_bad_bit_in_any_part_of_a_settled_batch_is_repaired_by_a_poster() {
     for (part, victim) in parts.into_iter().flat_map(|part| [(part, 0), (part, 2)]) {
         let (mut ledger, batches) = settled().await;
         ledger.stop();
-        flip_in(&ledger, &part(&batches[victim]));
+        let damaged = part(&batches[victim]);
+        flip_in(&ledger, &damaged);
+        // A tree has its own copy of the header, so with it a look-up reads only the transaction (W25).
+        if damaged != transaction(&batches[victim]).bytes()[..] {
+            fs::remove_file(ledger.dirs.data.join("batches/000000000000.trees")).unwrap();
+        }
         ledger.start().unwrap();
         assert_eq!(ledger.inclusion(transaction(&batches[victim])).await, Err(Code::Internal));
         // It gives no second slot to a transaction whose id it cannot read, and still closes rounds.
