@@ -100,7 +100,9 @@ export class Pages {
     const isAsked =
       heights.slice(1).every((height, before) => heights[before]! < height) &&
       (isLast || nextHeight > this.#height) &&
-      batches.every(({ header: it }) => this.#sinceMs <= it.logTimeMs && it.logTimeMs < this.#untilMs);
+      batches.every(
+        ({ header: it }) => this.#sinceMs <= it.logTimeMs && it.logTimeMs < this.#untilMs,
+      );
     ensure(isAsked, "mismatch", "the page is of other heights or times");
     return { batches, nextHeight, searchedUntilMs: integer(body, "searched_until_ms"), isLast };
   }

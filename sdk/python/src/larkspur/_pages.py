@@ -21,7 +21,7 @@ class Page:
     """Its entries are verified. That it lacks none, and the rest, are only the follower's word."""
 
     excerpts: tuple[Excerpt, ...] = field(repr=False)
-    """One for each batch that has such entries, in order. There may be none, even if more follow."""
+    """One for each batch that has such entries, in order. Even an early page may have none."""
     next_height: int
     """Where the next page, or a feed, goes on."""
     searched_until_ms: int
