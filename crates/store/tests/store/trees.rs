@@ -78,6 +78,8 @@ fn a_damaged_transaction_is_never_served_and_costs_no_other() {
         let disk = Disk::with(&batches);
         let store = disk.open();
         let trees = with_trees(&store, &batches);
+        // Or else the scrubber may find the damage first.
+        wait_until(|| store.writer.repairer().is_scrubbed());
         for path in disk.files(".log") {
             let file = fs::read(&path).unwrap();
             let found = file.windows(victim.bytes().len()).position(|it| it == victim.bytes());
