@@ -17,6 +17,9 @@ use crate::{
     },
 };
 
+/// A look-up of an old entry mostly waits for the disk, and serving readers is all that a follower is for.
+const READ_THREADS: usize = 2 * server::MAX_PARTY_THREADS;
+
 /// Run a follower: verify and store the log, and serve it to readers as a member does
 ///
 /// It has no key and no vote, so anyone may run one. It serves feeds, look-ups and the explorer,
@@ -112,7 +115,10 @@ pub async fn run(args: Args, output: Output) -> Result {
     };
     let tls_files = args.tls_certificate.zip(args.tls_key);
     let server = server::Options {
-        limits: server::Limits::for_connections(args.max_connections.get()),
+        limits: server::Limits {
+            threads: READ_THREADS,
+            ..server::Limits::for_connections(args.max_connections.get())
+        },
         tls: tls_files.map(|(chain, key)| Tls::from_pem_files(&chain, &key)).transpose()?,
         ..server::Options::default()
     };

@@ -2,7 +2,11 @@
 
 use std::sync::Arc;
 
-use larkspur_api::{Code, Refusal, server::Connection};
+use futures::{StreamExt, TryStreamExt, stream};
+use larkspur_api::{
+    Code, Refusal,
+    server::{Buffered, Connection, MAX_PARTY_THREADS},
+};
 use larkspur_client::{Excerpt, Page, Query};
 use larkspur_logserver::Host;
 use larkspur_proof::{Header, Height};
@@ -16,9 +20,17 @@ const PAGE_BYTES: usize = 3 << 20;
 /// More than a header with its voucher takes, and than an entry's slot and path take.
 const HEADER_BYTES: usize = 2 << 10;
 const PROOF_BYTES: usize = 600;
+/// A turn at the disk then takes a few milliseconds, and at most 4 MiB.
+const ENTRIES_A_TURN: usize = 32;
+
+/// What the index has said: the entries that may be of those senders, and how the page ends if it has all.
+struct Plan {
+    indexes: Vec<u64>,
+    page: Page,
+}
 
 impl Shared {
-    /// What `encode` makes of the first page of `query`. It runs where the page is read.
+    /// What `encode` makes of the first page of `query`. It runs off the network's threads.
     pub(super) async fn page<T: Send + 'static>(
         self: &Arc<Self>,
         connection: &Connection,
@@ -26,47 +38,59 @@ impl Shared {
         encode: impl FnOnce(Page) -> T + Send + 'static,
     ) -> Result<T, Refusal> {
         self.check_serving()?;
-        let (shared, tip) = (self.clone(), self.tip.borrow().clone());
+        let (shared, tip, senders) =
+            (self.clone(), self.tip.borrow().clone(), query.senders.clone());
         self.senders.approach(tip.height).await;
-        connection.work_or_refuse(move || shared.read_page(&query, &tip).map(encode)).await
+        let Plan { indexes, mut page } =
+            connection.work_or_refuse(move || shared.plan(&query, &tip)).await?;
+        let mut charge = connection.buffer(0);
+        let (batches, left_out) = self.read_batches(connection, indexes, &mut charge).await?;
+        if let Some(Header { height, log_time_ms, .. }) = left_out {
+            (page.next_height, page.searched_until_ms, page.is_last) = (height, log_time_ms, false);
+        }
+        let shared = self.clone();
+        let finish = move || {
+            page.excerpts.extend(batches.into_iter().filter_map(|it| excerpt_of(it, &senders)));
+            shared.share_certificates(&mut page.excerpts);
+            Ok(encode(page))
+        };
+        connection.work(finish).await
     }
 
     /// It searches no further than `tip`.
-    fn read_page(&self, query: &Query, tip: &Header) -> Result<Page, Refusal> {
+    fn plan(&self, query: &Query, tip: &Header) -> Result<Plan, Refusal> {
         let from = self.start_of(query, tip)?;
-        let empty = |searched_until_ms| Page {
-            excerpts: Vec::new(),
-            next_height: from,
-            searched_until_ms,
-            is_last: true,
+        let plan = |indexes, next_height, searched_until_ms, is_last| Plan {
+            indexes,
+            page: Page { excerpts: Vec::new(), next_height, searched_until_ms, is_last },
         };
         if from > tip.height {
-            return Ok(empty(query.until_ms.min(tip.log_time_ms.saturating_add(1))));
+            return Ok(plan(
+                Vec::new(),
+                from,
+                query.until_ms.min(tip.log_time_ms.saturating_add(1)),
+                true,
+            ));
         }
         let first = self.log.certified(from)?;
         if first.header.log_time_ms >= query.until_ms {
-            return Ok(empty(query.until_ms));
+            return Ok(plan(Vec::new(), from, query.until_ms, true));
         }
         let Matches { mut indexes, through } =
             self.senders.find(&query.senders, &first.header).ok_or_else(still_indexing)?;
-        let mut last = self.log.certified(through.min(tip.height))?;
-        let reaches_end = last.header.log_time_ms >= query.until_ms;
-        if reaches_end {
-            let late = self.first_from(query.until_ms, from, last.header.height)?;
-            last = self.log.certified(Height(late.0 - 1))?;
+        let last = &self.log.certified(through.min(tip.height))?.header;
+        if last.log_time_ms < query.until_ms {
+            indexes.retain(|&index| index < last.end_index());
+            return Ok(plan(
+                indexes,
+                last.height.next(),
+                last.log_time_ms + 1,
+                last.height == tip.height,
+            ));
         }
-        indexes.retain(|&index| index < last.header.end_index());
-        let (mut excerpts, left_out) = self.excerpts_at(indexes, query)?;
-        self.share_certificates(&mut excerpts);
-        let (next_height, searched_until_ms, is_last) = match left_out {
-            Some(next) => (next.height, next.log_time_ms, false),
-            None if reaches_end => (last.header.height.next(), query.until_ms, true),
-            None => {
-                let Header { height, log_time_ms, .. } = last.header;
-                (height.next(), log_time_ms + 1, height == tip.height)
-            }
-        };
-        Ok(Page { excerpts, next_height, searched_until_ms, is_last })
+        let late = &self.log.certified(self.first_from(query.until_ms, from, last.height)?)?.header;
+        indexes.retain(|&index| index < late.first_index);
+        Ok(plan(indexes, late.height, query.until_ms, true))
     }
 
     /// The first height that `query` asks for. It fails if that may have been pruned.
@@ -107,32 +131,46 @@ impl Shared {
         Ok(low)
     }
 
-    /// The excerpts of as many whole batches as fit a page, and the header of the first that does not.
-    fn excerpts_at(
+    /// The entries of as many whole batches as fit a page, by batch, and the header of the first that does
+    /// not. Each entry may be a read of the disk, so it uses all the threads that the client may have.
+    async fn read_batches(
         &self,
+        connection: &Connection,
         indexes: Vec<u64>,
-        query: &Query,
-    ) -> Result<(Vec<Excerpt>, Option<Header>), Refusal> {
-        let (mut excerpts, mut bytes, mut batch) = (Vec::new(), 0, Vec::<ProvedEntry>::new());
-        let mut is_first_batch = true;
-        for entry in self.log.entries(indexes) {
-            let entry = entry?;
-            if batch
-                .last()
-                .is_some_and(|it| it.certified.header.height != entry.certified.header.height)
-            {
-                excerpts.extend(excerpt_of(std::mem::take(&mut batch), &query.senders));
-                is_first_batch = false;
+        charge: &mut Buffered,
+    ) -> Result<(Vec<Vec<ProvedEntry>>, Option<Header>), Refusal> {
+        let read = |some: Vec<u64>| {
+            let charged = connection.clone();
+            self.log.read(connection, move |log| {
+                let entries = log.entries(some).collect::<Result<Vec<_>, _>>()?;
+                Ok((charged.buffer(entries.iter().map(bytes_of).sum()), entries))
+            })
+        };
+        let turns = Vec::from_iter(indexes.chunks(ENTRIES_A_TURN).map(<[_]>::to_vec));
+        let mut turns = stream::iter(turns).map(read).buffered(2 * MAX_PARTY_THREADS);
+        let (mut batches, mut bytes) = (Vec::<Vec<ProvedEntry>>::new(), 0);
+        while let Some((_charge, entries)) = turns.try_next().await? {
+            for entry in entries {
+                bytes += bytes_of(&entry);
+                match batches.last_mut() {
+                    Some(last)
+                        if last[0].certified.header.height == entry.certified.header.height =>
+                    {
+                        last.push(entry)
+                    }
+                    _ => {
+                        bytes += HEADER_BYTES;
+                        batches.push(vec![entry]);
+                    }
+                }
+                if bytes > PAGE_BYTES && batches.len() > 1 {
+                    let left_out = batches.pop().map(|it| it[0].certified.header.clone());
+                    return Ok((batches, left_out));
+                }
             }
-            bytes += usize::from(batch.is_empty()) * HEADER_BYTES;
-            bytes += entry.transaction.bytes().len() + PROOF_BYTES;
-            if bytes > PAGE_BYTES && !is_first_batch {
-                return Ok((excerpts, Some(entry.certified.header.clone())));
-            }
-            batch.push(entry);
+            charge.resize(bytes);
         }
-        excerpts.extend(excerpt_of(batch, &query.senders));
-        Ok((excerpts, None))
+        Ok((batches, None))
     }
 
     /// Has one later header vouch for the excerpts of each window that has several.
@@ -149,4 +187,8 @@ impl Shared {
             }
         }
     }
+}
+
+fn bytes_of(entry: &ProvedEntry) -> usize {
+    entry.transaction.bytes().len() + PROOF_BYTES
 }
