@@ -1,5 +1,6 @@
 // The entries of chosen senders in a span of log time, from a follower's index.
 
+import { expectCallOptions } from "./arguments.js";
 import type { Epochs } from "./epochs.js";
 import { checkSenders, wholeNumber } from "./feed.js";
 import { binary, type Json, open, readLargeJson } from "./http.js";
@@ -49,6 +50,7 @@ export class Pages {
     readonly followerUrls: readonly string[],
     options: FindOptions,
   ) {
+    expectCallOptions(options);
     checkSenders(options.senders);
     if (followerUrls.length === 0) {
       throw new RangeError("only followers have an index of senders: name one in followerUrls");

@@ -14,7 +14,7 @@ from ._bulk import BulkSubmission
 from ._catch_up import CatchUp
 from ._chain import Batch, CertificateKind, CertifiedHeader, Preconfirmation
 from ._committee import Committee
-from ._encoding import Path, Position, decode, decode_path
+from ._encoding import U64_MAX, Path, Position, decode, decode_path
 from ._epochs import Committees
 from ._errors import Invalid, Refusal, SafetyViolation, require
 from ._ethereum import EthereumNode
@@ -375,10 +375,17 @@ class Client:
         It needs `Options.follower_urls`. To resume, give the last page's `next_height`. A follower
         can leave an entry out unnoticed, so absence from the pages proves nothing.
         """
+        until_ms = U64_MAX if until_ms is None else until_ms
+        for name, value in (
+            ("since_ms", since_ms),
+            ("until_ms", until_ms),
+            ("from_height", from_height),
+        ):
+            expect(value, int, name, "a whole number")
         request = follower_pb2.FindEntriesRequest(
             senders=self._chosen(senders),
             since_ms=since_ms,
-            until_ms=2**64 - 1 if until_ms is None else until_ms,
+            until_ms=until_ms,
             height=max(from_height, 1),
         )
         return pages(self._sources, request)
