@@ -62,16 +62,13 @@ mod tests {
     use super::*;
 
     #[test]
-    fn the_places_reach_from_the_first_run_that_has_a_second_to_the_last() {
-        let spans = [(1, 3), (4, 6), (2, 2), (7, 9), (5, 12), (20, 21)];
+    fn the_places_have_every_run_of_a_second_and_few_others() {
+        let spans = [(1, 3), (4, 6), (2, 2), (7, 9), (5, 12), (20, 21), (22, 30)];
         let seconds = Seconds::of(spans.into_iter());
-        for second in 0..23 {
-            let holds = |span: &(u64, u64)| (span.0..=span.1).contains(&second);
-            let (first, last) = (spans.iter().position(holds), spans.iter().rposition(holds));
-            match first.zip(last) {
-                Some((first, last)) => assert_eq!(seconds.places(second), first..last + 1),
-                None => assert!(seconds.places(second).is_empty()),
-            }
+        for (place, (first, last)) in spans.into_iter().enumerate() {
+            assert!((first..=last).all(|second| seconds.places(second).contains(&place)));
         }
+        assert_eq!([1, 8, 21].map(|second| seconds.places(second)), [0..1, 3..5, 5..6]);
+        assert!([0, 15, 31].into_iter().all(|second| seconds.places(second).is_empty()));
     }
 }

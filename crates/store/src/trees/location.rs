@@ -1,7 +1,8 @@
 //! Where each transaction of a batch is on the disk, so that one can be read without the rest.
 
-use std::{fs::File, ops::Range};
+use std::{collections::VecDeque, fs::File, ops::Range, sync::Mutex};
 
+use larkspur_chain::Source;
 use larkspur_proof::{
     Batch, Height, Transaction,
     codec::{self, Codec},
@@ -12,14 +13,17 @@ use crate::{
     block_file::file_bytes,
     checksum::CHECKSUM_BYTES,
     directory::{Directory, Kind},
-    error::Error,
+    error::{Error, NO_PANIC},
+    frame::Extent,
     log::{Log, Stored},
     reads::read_exact,
-    record::BatchMetadata,
+    record::{BatchMetadata, BatchRef},
 };
 
 /// No log file has this number.
 const REPLACEMENT: u64 = 0;
+/// More than wait for their certificates, or share a sync, on a node that keeps up.
+const RECENT_BATCHES: usize = 64;
 
 /// The start of the bytes that a batch's transactions are in.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -43,6 +47,10 @@ pub(super) struct Location {
 codec_of_fields!(Location { start, len, signature_checksum });
 
 impl Blob {
+    fn at(Extent { file, offset, .. }: Extent) -> Self {
+        Self { file, offset }
+    }
+
     /// The caller must check the id. It goes through the page cache, unlike the reads of whole batches.
     pub(super) fn read(
         &self,
@@ -79,10 +87,8 @@ impl Locations {
         }
         log.read(header.height, |stored| match stored {
             Stored::InLog(certified) => {
-                let metadata: BatchMetadata = log.value(certified.batch.metadata)?;
-                let data = certified.batch.data;
-                let spans = metadata.spans.iter().map(|span| span.range());
-                Ok(Self::within(Blob { file: data.file, offset: data.offset }, spans, batch))
+                let (data, spans) = (certified.batch.data, spans_of(log, &certified.batch)?);
+                Ok(Self::within(Blob::at(data), spans.into_iter(), batch))
             }
             Stored::Replaced(_) => {
                 // The transactions end the batch's encoding.
@@ -107,6 +113,39 @@ impl Locations {
         };
         Self { blob, each: batch.entries.slots().map(locate).collect() }
     }
+}
+
+/// The parts of its data blob that a batch's transactions fill.
+type Spans = Vec<Range<u32>>;
+
+/// Those of the batches that were written last, each by where its metadata is. So the tree of a new batch
+/// takes no read of the disk.
+#[derive(Default)]
+pub(crate) struct RecentSpans(Mutex<VecDeque<(Blob, Spans)>>);
+
+impl RecentSpans {
+    /// Notes a batch that has been added to a frame.
+    pub(crate) fn note(&self, batch: &BatchRef, source: &Source) {
+        let span = |range: &Range<usize>| codec::length(range.start)..codec::length(range.end);
+        let spans = match source {
+            Source::Inline => Vec::from([span(&(0..batch.data.len as usize))]),
+            Source::Body(_, ranges) => ranges.iter().map(span).collect(),
+        };
+        let mut recent = self.0.lock().expect(NO_PANIC);
+        recent.truncate(RECENT_BATCHES - 1);
+        recent.push_front((Blob::at(batch.metadata), spans));
+    }
+}
+
+fn spans_of(log: &Log, batch: &BatchRef) -> Result<Spans, Error> {
+    let mut recent = log.recent_spans.0.lock().expect(NO_PANIC);
+    let at = recent.iter().position(|(metadata, _)| *metadata == Blob::at(batch.metadata));
+    if let Some((_, spans)) = at.and_then(|at| recent.remove(at)) {
+        return Ok(spans);
+    }
+    drop(recent);
+    let metadata: BatchMetadata = log.value(batch.metadata)?;
+    Ok(metadata.spans.iter().map(|span| span.range()).collect())
 }
 
 fn signature_checksum(transaction: &Transaction) -> u32 {

@@ -11,6 +11,7 @@ use std::sync::Arc;
 
 pub(crate) use files::{prune, tidy};
 use larkspur_proof::{Batch, Position};
+pub(crate) use location::RecentSpans;
 pub use subtree::{ProvedEntry, Subtree};
 
 use self::location::Locations;
