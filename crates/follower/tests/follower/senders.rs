@@ -196,7 +196,7 @@ async fn an_index_that_is_lost_or_damaged_is_built_again_and_a_late_feed_reads_i
 #[tokio::test]
 async fn a_search_from_before_the_log_of_a_follower_is_refused_and_not_cut_short() {
     let (mut stage, mut chain) = Stage::new().await;
-    grow(&mut chain);
+    (0..5).for_each(|salt| _ = chain.add(salt..salt + 1));
     stage.settle(&chain).await;
     grow(&mut chain);
     stage.serve(0..4, &chain);

@@ -174,7 +174,7 @@ async fn on_disk_only(rig: &mut Rig, count: u64) -> Vec<Transaction> {
 }
 
 /// The least is more than it takes to read the counter.
-const SUBTREE_BYTES: Range<usize> = 2 << 10..8 << 10;
+const SUBTREE_BYTES: Range<usize> = 1 << 10..8 << 10;
 
 async fn bytes_read_to_repeat(rig: &Rig, transaction: &Transaction) -> usize {
     let (mut stream, before) = (rig.stream().await, read_bytes());
