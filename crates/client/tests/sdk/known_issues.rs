@@ -37,6 +37,13 @@ impl Follower for Omitting {
         let excerpts = stream::iter([Ok(v1::FollowResponse { item })]);
         Ok(Response::new(excerpts.chain(stream::pending()).boxed()))
     }
+
+    async fn find_entries(
+        &self,
+        _: Request<v1::FindEntriesRequest>,
+    ) -> Result<Response<v1::EntriesPage>, Status> {
+        Err(Status::unimplemented("it has only a feed"))
+    }
 }
 
 #[tokio::test]

@@ -2,12 +2,21 @@
 
 use std::{fs, time::Duration};
 
-use larkspur_client::{Client, Code, Excerpt, Options, Query, Senders, Start, Update};
+use futures::stream::BoxStream;
+use larkspur_api::{
+    server,
+    v1::{
+        self,
+        follower_server::{Follower, FollowerServer},
+    },
+};
+use larkspur_client::{Client, Code, Error, Excerpt, Options, Query, Senders, Start, Update};
 use larkspur_follower::{Begin, Role};
 use larkspur_proof::{
     Height, Position, SecretKey, Transaction, TransactionDraft, Via, codec::Codec,
 };
-use tokio::time::timeout;
+use tokio::{net::TcpListener, time::timeout};
+use tonic::{Request, Response, Status, service::Routes};
 
 use crate::stage::{Chain, Stage, eventually};
 
@@ -207,4 +216,66 @@ async fn a_search_from_before_the_log_of_a_follower_is_refused_and_not_cut_short
     let too_early = client.find_entries(Query { since_ms: 4_000, ..query([0]) }).next().await;
     assert_eq!(too_early.unwrap_err().code(), Some(Code::Pruned));
     assert_finds(&client, &chain, Query { since_ms: 5_000, ..query([0]) }).await;
+}
+
+/// Whatever it is asked, it gives this page.
+struct Liar(v1::EntriesPage);
+
+#[tonic::async_trait]
+impl Follower for Liar {
+    type FollowSendersStream = BoxStream<'static, Result<v1::FollowResponse, Status>>;
+
+    async fn follow_senders(
+        &self,
+        _: Request<v1::FollowSendersRequest>,
+    ) -> Result<Response<Self::FollowSendersStream>, Status> {
+        Err(Status::unimplemented("it has only pages"))
+    }
+
+    async fn find_entries(
+        &self,
+        _: Request<v1::FindEntriesRequest>,
+    ) -> Result<Response<v1::EntriesPage>, Status> {
+        Ok(Response::new(self.0.clone()))
+    }
+}
+
+#[tokio::test]
+async fn a_client_takes_no_page_with_a_false_or_unasked_entry() {
+    let (stage, mut chain) = Stage::new().await;
+    grow(&mut chain);
+    let asked = Query { since_ms: 3_000, ..query([0, 1, 8]) };
+    let excerpt =
+        |height: usize, query: &Query| Excerpt::of(&chain.batches[height - 1], &query.senders);
+    let [early, third, fourth] = [2, 3, 4].map(|height| excerpt(height, &asked));
+    let mut uncertified = fourth.clone();
+    std::sync::Arc::make_mut(&mut uncertified.certified).certificate = third.certified.certificate;
+    let (_, transaction) = fourth.positions().next().unwrap();
+    let mut unsigned = fourth.to_bytes();
+    let at = unsigned.windows(64).position(|it| it == transaction.signature().0).unwrap();
+    unsigned[at] ^= 1;
+    for (excerpts, next_height, is_true) in [
+        (vec![third.to_bytes(), fourth.to_bytes()], 5, true),
+        (vec![third.to_bytes(), uncertified.to_bytes()], 5, false),
+        (vec![unsigned], 5, false),
+        (vec![excerpt(4, &query([9])).to_bytes()], 5, false),
+        (vec![early.to_bytes()], 5, false),
+        (vec![third.to_bytes(), third.to_bytes()], 5, false),
+        (vec![fourth.to_bytes()], 4, false),
+        (vec![], 1, false),
+    ] {
+        let excerpts = excerpts.into_iter().map(Into::into).collect();
+        let liar = Liar(v1::EntriesPage { excerpts, next_height, ..Default::default() });
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let follower_urls = vec![format!("http://{}", listener.local_addr().unwrap())];
+        let router = Routes::new(FollowerServer::new(liar)).into_axum_router();
+        tokio::spawn(server::serve(listener, router, Default::default(), std::future::pending()));
+        let client =
+            Client::new(stage.committee.clone(), Options { follower_urls, ..Options::default() })
+                .unwrap();
+        match client.find_entries(asked.clone()).next().await {
+            Ok(_) => assert!(is_true),
+            Err(error) => assert!(!is_true && matches!(error, Error::FalseProof(_)), "{error}"),
+        }
+    }
 }

@@ -16,8 +16,9 @@ use crate::{
     error::{Error, NO_PANIC},
     frame::Extent,
     log::{Log, Stored},
+    metadata::BatchMetadata,
     reads::read_exact,
-    record::{BatchMetadata, BatchRef},
+    record::BatchRef,
 };
 
 /// No log file has this number.
