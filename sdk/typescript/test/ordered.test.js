@@ -147,7 +147,8 @@ test("a stream is not slowed by the refusal of a copy that it has left behind", 
     onConfirmed() {},
   };
   const slots = { tryAcquire: () => true, release() {} };
-  const carrier = { committee: committees.of_4, members, slots, call, maxInFlight: () => 1000 };
+  const limits = { maxInFlight: 1000, keepsOrder: () => true };
+  const carrier = { committee: committees.of_4, members, slots, call, ...limits };
   const stream = new OrderedStream(carrier, sender, 30_000);
   const outcomes = Array.from({ length: 300 }, () => stream.submit(stream.sign("")));
   const first = await nextAsked();
