@@ -6,7 +6,7 @@
 //! old marker, and one that lost earlier commits has two, as the first of them was to remove one.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     error::Error,
     fs, io, iter,
     path::Path,
@@ -32,7 +32,10 @@ use rustix::io::Errno;
 use tokio::sync::SetOnce;
 use xxhash_rust::xxh3::xxh3_128;
 
-use crate::{command::Outcome, summary::Summary};
+use crate::{
+    command::Outcome,
+    summary::{Reference, Summary},
+};
 
 /// Two million balances take about 100 MB.
 const CACHE_BYTES: u64 = 256 << 20;
@@ -61,6 +64,7 @@ pub struct Receipt {
 pub struct Changes {
     /// In order of key, in which they are inserted faster.
     pub balances: BTreeMap<PublicKey, u64>,
+    pub references: BTreeSet<Reference>,
     pub receipts: Vec<(TxId, Receipt)>,
     pub state_hashes: Vec<(Height, Digest)>,
     pub digests: Vec<(Height, Digest)>,
@@ -72,6 +76,7 @@ pub struct Changes {
 #[derive(Clone)]
 pub struct Database {
     inner: fjall::Database,
+    /// It also has the used references, whose keys are a byte longer.
     balances: Keyspace,
     receipts: Keyspace,
     state_hashes: Keyspace,
@@ -206,6 +211,9 @@ impl Database {
                 _ => batch.insert(&self.balances, account.0, cents.to_be_bytes()),
             }
         }
+        for reference in changes.references {
+            batch.insert(&self.balances, reference, []);
+        }
         for (id, Receipt { position, outcome }) in changes.receipts {
             let mut value = vec![outcome as u8];
             position.write(&mut value);
@@ -296,12 +304,21 @@ impl Snapshot<'_> {
     /// Every balance that is not zero.
     pub fn balances(&self) -> impl Iterator<Item = Result<(PublicKey, u64), BoxError>> {
         let items = self.inner.iter(&self.database.balances).map(|item| item.into_inner());
-        items.filter(|item| !matches!(item, Ok((key, _)) if key.len() == MARKER_BYTES)).map(
+        items.filter(|item| !matches!(item, Ok((key, _)) if [MARKER_BYTES, size_of::<Reference>()].contains(&key.len()))).map(
             |item| {
                 let (account, cents) = item?;
                 Ok((PublicKey(account[..].try_into()?), u64::from_be_bytes(cents[..].try_into()?)))
             },
         )
+    }
+
+    pub fn has_reference(&self, reference: &Reference) -> Result<bool, BoxError> {
+        Ok(self.get(&self.database.balances, reference)?.is_some())
+    }
+
+    pub fn references(&self) -> impl Iterator<Item = fjall::Result<Reference>> {
+        let keys = self.inner.iter(&self.database.balances).map(|item| item.key());
+        keys.filter_map(|key| key.map(|key| key[..].try_into().ok()).transpose())
     }
 
     pub fn receipt(&self, id: &TxId) -> Result<Option<Receipt>, BoxError> {

@@ -12,9 +12,9 @@ use larkspur_application::{
 use rayon::prelude::*;
 
 use crate::{
-    command::{Command, Outcome},
+    command::{Command, Outcome, Request},
     database::{Changes, Database, Receipt},
-    summary::{BalancesHash, Summary},
+    summary::{BalancesHash, Reference, Summary, reference},
 };
 
 /// The least work that is worth handing to another thread.
@@ -59,6 +59,41 @@ impl Payments {
             None => Ok((account, committed.balance(&account)?)),
         };
         accounts.into_par_iter().with_min_len(ACCOUNTS_PER_TASK).map(read).collect()
+    }
+
+    /// The second line of defence against a payer who signs one payment twice. Only a success uses a
+    /// reference up, so one that lacked funds can be paid again.
+    fn handle(
+        &mut self,
+        balances: &mut Balances,
+        sender: PublicKey,
+        request: Request,
+    ) -> Result<Outcome, BoxError> {
+        let issuer = self.summary.issuer;
+        // No command has an empty reference, so the issuer's marks that references are enabled.
+        let enabled = || reference(&issuer, b"");
+        let (used, command) = match request {
+            Request::Plain(command) => return Ok(self.apply(balances, sender, command)),
+            Request::EnableReferences if sender == issuer => (enabled(), None),
+            Request::Once(text, command) if self.is_used(&enabled())? => {
+                (reference(&sender, text), Some(command))
+            }
+            _ => return Ok(Outcome::Malformed),
+        };
+        if self.is_used(&used)? {
+            return Ok(Outcome::Repeated);
+        }
+        let outcome = command.map_or(Outcome::Succeeded, |it| self.apply(balances, sender, it));
+        if outcome == Outcome::Succeeded {
+            self.summary.balances.add_reference(&used);
+            self.changes.references.insert(used);
+        }
+        Ok(outcome)
+    }
+
+    fn is_used(&self, reference: &Reference) -> Result<bool, BoxError> {
+        Ok(self.changes.references.contains(reference)
+            || self.database.snapshot().has_reference(reference)?)
     }
 
     /// The rules. No balance can overflow, because their sum cannot.
@@ -124,17 +159,17 @@ impl Application for Payments {
 
     fn execute(&mut self, batch: &Batch) -> Result<(), BoxError> {
         let entries: Vec<_> =
-            batch.entries().map(|it| (it, Command::parse(it.transaction.payload()))).collect();
-        let named = entries.iter().filter_map(|&(entry, command)| {
-            Some(command?.recipient().into_iter().chain([entry.transaction.sender()]))
+            batch.entries().map(|it| (it, Request::parse(it.transaction.payload()))).collect();
+        let named = entries.iter().filter_map(|&(entry, request)| {
+            Some(request?.command()?.recipient().into_iter().chain([entry.transaction.sender()]))
         });
         let before = self.read(named.flatten().collect())?;
 
         let (mut balances, mut outcomes) = (before.iter().copied().collect(), Vec::new());
-        for (entry, command) in entries {
+        for (entry, request) in entries {
             let sender = entry.transaction.sender();
-            let outcome =
-                command.map_or(Outcome::Malformed, |it| self.apply(&mut balances, sender, it));
+            let outcome = request
+                .map_or(Ok(Outcome::Malformed), |it| self.handle(&mut balances, sender, it))?;
             outcomes.push(outcome as u8);
             let receipt = Receipt { position: entry.position, outcome };
             self.changes.receipts.push((*entry.transaction.id(), receipt));
@@ -156,7 +191,7 @@ impl Application for Payments {
     }
 }
 
-/// Reads every balance, and checks that together they give the stored summary, which it returns.
+/// Reads every balance and reference, and checks that together they give the stored summary, which it returns.
 /// There is none before the first commit.
 pub fn audit(database: &Database) -> Result<Option<Summary>, BoxError> {
     let snapshot = database.snapshot();
@@ -167,6 +202,9 @@ pub fn audit(database: &Database) -> Result<Option<Summary>, BoxError> {
         found.balances.replace(&account, 0, cents);
         found.supply = found.supply.saturating_add(cents);
         found.accounts += 1;
+    }
+    for reference in snapshot.references() {
+        found.balances.add_reference(&reference?);
     }
     if found.state_hash() != stored.state_hash() {
         return Err("the balances do not match the state hash".into());

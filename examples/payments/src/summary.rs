@@ -9,8 +9,18 @@ use larkspur_application::{
 
 const STATE_DOMAIN: Domain = Domain::new("larkspur-payments/state/v1");
 const OUTCOMES_DOMAIN: Domain = Domain::new("larkspur-payments/outcomes/v1");
+const REFERENCE_DOMAIN: Domain = Domain::new("larkspur-payments/reference/v1");
 
-/// A homomorphic hash (LtHash) of the set of non-zero balances. Changing one balance costs the same
+/// Stands for a reference that a sender has used. Its length tells it from an account and from a balance.
+pub type Reference = [u8; 33];
+
+pub fn reference(sender: &PublicKey, text: &[u8]) -> Reference {
+    let mut reference = [0; 33];
+    reference[..32].copy_from_slice(&REFERENCE_DOMAIN.hash(&[&sender.0, text].concat()).0);
+    reference
+}
+
+/// A homomorphic hash (LtHash) of the set of non-zero balances and used references. Changing one balance costs the same
 /// however many accounts there are, and the order of changes does not matter.
 #[derive(Clone, Default)]
 pub struct BalancesHash(LtHash);
@@ -24,6 +34,10 @@ impl BalancesHash {
         if after > 0 {
             self.0.add(&element(after));
         }
+    }
+
+    pub fn add_reference(&mut self, reference: &Reference) {
+        self.0.add(reference);
     }
 
     pub fn combine(&mut self, other: &Self) {

@@ -81,6 +81,41 @@ fn money_is_spent_once_within_a_batch_and_across_uncommitted_ones() {
     assert_eq!((summary.accounts, summary.supply), (1, 6));
 }
 
+fn once(reference: &str, (sender, command): (u8, String)) -> (u8, String) {
+    (sender, format!("once {reference} {command}"))
+}
+
+#[test]
+fn a_senders_reference_succeeds_once_within_a_batch_and_across_commits_and_restarts() {
+    let mut rig = Rig::new();
+    rig.execute(&[(ISSUER, "enable once".into()), deposit(10, ADA)]);
+    let [large, small] = [11, 4].map(|cents| once("17", pay(ADA, cents, BO)));
+    let outcomes = rig.execute(&[large.clone(), small.clone(), small.clone(), large]);
+    assert_eq!(outcomes, [InsufficientFunds, Succeeded, Repeated, Repeated]);
+    let others = [small.clone(), once("17", pay(BO, 1, ADA)), once("18", pay(ADA, 1, BO))];
+    assert_eq!(rig.execute(&others), [Repeated, Succeeded, Succeeded]);
+    rig.commit();
+    drop(rig.payments);
+    let database = Database::open(rig._dir.path()).unwrap();
+    assert_eq!(audit(&database).unwrap().unwrap().supply, 10);
+    rig.payments = Payments::open(database, account(ISSUER)).unwrap();
+    let again = [small, once("", deposit(1, BO)), once(&"r".repeat(101), deposit(1, BO))];
+    assert_eq!(rig.execute(&again), [Repeated, Malformed, Malformed]);
+    assert_eq!((rig.balance(ADA), rig.balance(BO)), (6, 4));
+}
+
+#[test]
+fn until_the_issuer_enables_references_a_log_gives_the_state_that_it_always_did() {
+    let state_after = |payloads: [(u8, String); 2]| {
+        let mut rig = Rig::new();
+        rig.execute(&[deposit(10, ADA)]);
+        assert_eq!(rig.execute(&payloads), [Malformed; 2]);
+        rig.payments.summary.state_hash()
+    };
+    let new = [(ADA, "enable once".into()), once("17", pay(ADA, 4, BO))];
+    assert_eq!(state_after(new), state_after([(ADA, "junk".into()), (ADA, "junk".into())]));
+}
+
 #[test]
 fn no_payload_makes_money_or_stops_the_application() {
     let (mut rig, bo) = (Rig::new(), account(BO));
