@@ -17,7 +17,18 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
-from larkspur import Client, Committee, Confirmed, Outcome, SenderKey, Transaction, Verifier
+from larkspur import (
+    Client,
+    Committee,
+    Confirmed,
+    Order,
+    Outcome,
+    Paid,
+    SenderKey,
+    Transaction,
+    Verifier,
+    Wallet,
+)
 
 Report = dict[str, Any]
 
@@ -159,6 +170,28 @@ async def verify() -> Report:
     return await measure(work)
 
 
+async def pay_orders(callers: int) -> Report:
+    key, payload, deadline_ms = SenderKey.generate(), os.urandom(256), int(time.time() + 240) * 1000
+    fields = (COMMITTEE.network, key.public)
+    saved = [Order(*fields, str(n), deadline_ms, payload).encoded for n in range(TOTAL)]
+    paid = 0
+
+    async def pay_in_turn() -> None:
+        nonlocal paid
+        while saved:
+            payment = await wallet.pay(Order.decode(saved.pop()))
+            paid += isinstance(payment, Paid)
+
+    async def work(_: list[float]) -> int:
+        await asyncio.gather(*(pay_in_turn() for _ in range(callers)))
+        return paid
+
+    async with Client(COMMITTEE) as client:
+        await client.submit(sign())  # Connects.
+        wallet = Wallet(client, key)
+        return await measure(work) | {"failed": TOTAL - paid}
+
+
 async def follow(height: int | None) -> Report:
     async def work(latencies_ms: list[float]) -> int:
         end, count = time.monotonic() + SECONDS, 0
@@ -183,6 +216,8 @@ SCENARIOS = {
     "presigned": presigned,
     "helper": lambda: with_helper(paced=False),
     "paced": lambda: with_helper(paced=True),
+    "orders": lambda: pay_orders(2000),
+    "backlog": lambda: pay_orders(TOTAL),
     "relay": relay,
     "verify": verify,
     "follow": lambda: follow(None),

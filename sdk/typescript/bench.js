@@ -6,7 +6,7 @@ import { readFileSync, writeFileSync } from "node:fs";
 import { createHistogram, monitorEventLoopDelay } from "node:perf_hooks";
 import { setTimeout as sleep } from "node:timers/promises";
 
-import { Client, Committee, Sender, Verifier } from "@larkspur/sdk";
+import { Client, Committee, Order, Sender, Verifier, Wallet } from "@larkspur/sdk";
 
 const [committeePath, scenario, secondsText, rateText, proofsPath] = process.argv.slice(2);
 const [seconds, rate] = [Number(secondsText), Number(rateText)];
@@ -100,6 +100,23 @@ async function follow(fromHeight) {
   });
 }
 
+async function payOrders(callers) {
+  const fields = { network: committee.network, sender: sender.publicKey, payload };
+  const [wallet, deadlineMs] = [new Wallet(client, sender), Date.now() + 240_000];
+  const save = (_, number) => new Order({ ...fields, name: `${number}`, deadlineMs }).bytes;
+  const saved = Array.from({ length: total }, save);
+  let paid = 0;
+  const payInTurn = async () => {
+    while (saved.length > 0)
+      if ((await wallet.pay(Order.decode(saved.pop()))).status === "paid") paid++;
+  };
+  await client.submit(sign()); // Connects.
+  const report = await measure(
+    async () => (await Promise.all(Array.from({ length: callers }, payInTurn)), paid),
+  );
+  return { ...report, failed: total - paid };
+}
+
 const SCENARIOS = {
   sign: () =>
     measure(() => {
@@ -117,6 +134,10 @@ const SCENARIOS = {
     const transactions = signMany(0, total);
     return submitAll((first, count) => transactions.slice(first, first + count));
   },
+
+  orders: () => payOrders(2_000),
+
+  backlog: () => payOrders(total),
 
   // Copies stand for transactions that someone else signed, whose signatures the client checks.
   async relay() {

@@ -5,7 +5,7 @@ import os
 import signal
 import sys
 import time
-from contextlib import aclosing
+from contextlib import aclosing, suppress
 from dataclasses import replace
 from hashlib import sha512
 from types import SimpleNamespace
@@ -57,8 +57,13 @@ class Faulty:
         self.options = replace(client.options, deadline_s=deadline_s)
         vars(self).update(calls)
 
-    async def send(self, transaction):
-        return asyncio.ensure_future(self.submit(transaction))
+    async def send(self, transaction, deadline_s):
+        async def outcome():
+            with suppress(TimeoutError):
+                return await asyncio.wait_for(self.submit(transaction), deadline_s)
+            return Unknown(transaction, None)
+
+        return asyncio.ensure_future(outcome())
 
     def __getattr__(self, name):
         return getattr(self._client, name)
@@ -199,7 +204,7 @@ import asyncio, os, signal, sys
 from larkspur import Client, Committee, Order, SenderKey, Wallet
 
 class Killed(Client):
-    async def send(self, transaction):
+    async def send(self, transaction, **_):
         await (await super().send(transaction))
         os.kill(os.getpid(), signal.SIGKILL)
 
@@ -261,6 +266,15 @@ async def test_the_outcome_needs_only_the_members_or_only_the_ledger(it):
 async def test_an_order_is_forced_before_it_expires_if_members_are_silent(it):
     order = it.order(8_000)
     await it.is_paid_once(order, await it.faulty(silent).pay(order))
+
+
+@needs_stand_in
+async def test_one_members_refusal_does_not_stop_the_forcing(it):
+    async def send(transaction, deadline_s):
+        lie = Unknown(transaction, Refusal("token_expired", "says one member"))
+        return asyncio.ensure_future(asyncio.sleep(deadline_s, lie))
+
+    await it.is_paid_once(order := it.order(8_000), await it.faulty(silent, send=send).pay(order))
 
 
 @needs_stand_in

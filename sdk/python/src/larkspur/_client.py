@@ -9,7 +9,7 @@ from dataclasses import replace
 from functools import partial
 from typing import Any, Self, TypeVar
 
-from ._arguments import expect, expect_key, expect_transaction
+from ._arguments import expect, expect_key, expect_seconds, expect_transaction
 from ._bulk import BulkSubmission
 from ._catch_up import CatchUp
 from ._chain import Batch, CertificateKind, CertifiedHeader, Preconfirmation
@@ -170,13 +170,18 @@ class Client:
         """Sends a transaction, to as many members as it takes, and waits for the outcome."""
         return await (await self.send(transaction))
 
-    async def send(self, transaction: Transaction) -> asyncio.Future[Outcome]:
+    async def send(
+        self, transaction: Transaction, *, deadline_s: float | None = None
+    ) -> asyncio.Future[Outcome]:
         """Like `submit`, but returns a future as soon as there is room in flight.
 
         The log may have transactions in another order than they were sent in: see `stream`.
+        `deadline_s` replaces that of the options.
         """
+        if deadline_s is not None:
+            expect_seconds(deadline_s, "deadline_s")
         await self._admit(transaction)
-        submission = Submission(self._members, transaction, self._on_end)
+        submission = Submission(self._members, transaction, self._on_end, deadline_s=deadline_s)
         self._in_flight[submission] = 1
         self._room -= 1
         return submission.outcome

@@ -67,11 +67,13 @@ class Submission:
         transaction: Transaction,
         on_end: Callable[["Submission"], None],
         adopted: tuple[Attempt, float] | None = None,
+        deadline_s: float | None = None,
     ) -> None:
         """`adopted` is a first attempt that is already under way, and the time when it began."""
         self._members = members
         self._transaction = transaction
         self._on_end = on_end
+        self._deadline_s = members.options.deadline_s if deadline_s is None else deadline_s
         self._loop = asyncio.get_running_loop()
         self._start = self._loop.time()
         self._open: dict[int, Attempt] = {}
@@ -89,7 +91,7 @@ class Submission:
             attempt.on_silence = self._on_silence
         else:
             self._ask(members.first())
-        wait_s = min(members.options.hedge_after_s, members.options.deadline_s)
+        wait_s = min(members.options.hedge_after_s, self._deadline_s)
         self._timer = members.timers.call_at(self._start + wait_s, self._on_timer)
 
     def _answer(self, attempt: Attempt, answer: Preconfirmation | Refusal) -> None:
@@ -128,7 +130,7 @@ class Submission:
         if self.outcome.done():
             return
         options, now = self._members.options, self._loop.time()
-        left_s = self._start + options.deadline_s - now
+        left_s = self._start + self._deadline_s - now
         if self._sequenced and len(self._sequenced) > self._members.verifier.committee.max_faulty:
             self._end(Unknown(self._transaction, next(iter(self._sequenced.values()))))
         elif refusal := self._accepted_refusal(now):

@@ -150,31 +150,27 @@ class _Call:
         return attempt.expiry_ms - self.client.committee.parameters.max_lifetime_ms
 
     async def decide(self, attempt: Transaction, goal: _Goal) -> Paid | Dead | None:
-        sending = await self.client.send(attempt) if goal is _Goal.PAY else None
-        self.ends_at = self.ends_at or time.monotonic() + self.left_s()
-        if sending is not None:
-            try:
-                return await self._pay(attempt, sending)
-            finally:
-                sending.cancel()
-        if goal is _Goal.FORCE:
-            return await self._first_of(self._force(attempt), self._ask(attempt, waits=True))
-        return await self._first_of(self._look_up(attempt), self._ask(attempt, waits=False))
-
-    async def _pay(
-        self, attempt: Transaction, sending: asyncio.Future[Outcome]
-    ) -> Paid | Dead | None:
         """The ledger hears of an attempt only if the members do not simply confirm it."""
         life_s, half_s = attempt.expiry_ms / 1000 - time.time(), self.left_s() / 2
         patience_s = min(max(half_s, _LEAST_PATIENCE_S), _MOST_PATIENCE_S, life_s / 2)
-        force_at = time.monotonic() + patience_s
-        await asyncio.wait([sending], timeout=max(min(patience_s, half_s), 0))
-        if sending.done() and isinstance(outcome := sending.result(), Confirmed):
-            return Paid(attempt, outcome.preconfirmation)
-        steps = [self._submit(attempt, sending), self._ask(attempt, waits=True)]
+        sending, alone_s = None, min(patience_s, half_s)
+        if goal is _Goal.PAY and alone_s > 0:
+            sending = await self.client.send(attempt, deadline_s=alone_s)
+        started_at = time.monotonic()
+        self.ends_at = self.ends_at or started_at + self.left_s()
+        if isinstance(first := await sending if sending else None, Confirmed):
+            return Paid(attempt, first.preconfirmation)
+        if goal is _Goal.ASK:
+            return await self._first_of(self._look_up(attempt), self._ask(attempt, waits=False))
+        if goal is _Goal.FORCE:
+            return await self._first_of(self._force(attempt), self._ask(attempt, waits=True))
+        if isinstance(first, Unknown) and time.monotonic() - started_at >= alone_s / 2:
+            # Its time ran out, so that refusal may be one member's, who must not stop the forcing.
+            self.refusal, first = first.last_refusal, None
+        steps = [self._submit(attempt, first), self._ask(attempt, waits=True)]
         # On Ethereum, forcing takes an account.
         if life_s >= _PAUSE_S and not self.client.committee.contract:
-            steps.append(self._force_at(attempt, force_at))
+            steps.append(self._force_at(attempt, started_at + patience_s))
         return await self._first_of(*steps)
 
     async def _first_of(self, *steps: _Step) -> Paid | Dead | None:
@@ -191,8 +187,8 @@ class _Call:
                 task.cancel()
             await asyncio.gather(*tasks, return_exceptions=True)
 
-    async def _submit(self, attempt: Transaction, first: asyncio.Future[Outcome]) -> Paid | None:
-        outcome = await first
+    async def _submit(self, attempt: Transaction, first: Outcome | None) -> Paid | None:
+        outcome = first or await self.client.submit(attempt)
         while not isinstance(outcome, Confirmed):
             refusal = outcome.refusal if isinstance(outcome, Refused) else outcome.last_refusal
             if not await self._pause_after(attempt, refusal or Refusal("unreachable", "no answer")):
