@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import AsyncGenerator, Awaitable, Callable, Iterable, Sequence
 from contextlib import suppress
 from dataclasses import replace
@@ -60,6 +60,7 @@ _FIRST_UPGRADE_PAUSE_S = 0.025
 # How long a loop that only calls `send` may keep the event loop to itself.
 _MAX_TURN_S = 0.001
 _MAX_YIELDS = 32
+_MAX_WOKEN = 64
 
 
 class Client:
@@ -94,11 +95,11 @@ class Client:
             self._verified_round,
         )
         self._has_room = asyncio.Event()
-        self._turn_to_wait = asyncio.Lock()
         self._in_flight: dict[Submission | BulkSubmission, int] = {}
         self._streams: Counter[OrderedStream] = Counter()
         self._room = options.max_in_flight
-        self._waiting = 0
+        self._waiting: deque[tuple[int, asyncio.Future[None]]] = deque()
+        self._admitting: asyncio.Task[None] | None = None
         self._yield_at = 0.0
 
     @property
@@ -220,7 +221,7 @@ class Client:
     async def _admit(self, transaction: Transaction) -> None:
         self._catch_up.check_running()
         self._check_signatures((transaction,))
-        if self._room < 1 or self._waiting or time.monotonic() >= self._yield_at:
+        if self._room < 1 or self._admitting or time.monotonic() >= self._yield_at:
             await self._wait_for_room(1)
 
     async def _admit_to(self, stream: OrderedStream, transaction: Transaction) -> None:
@@ -248,20 +249,44 @@ class Client:
 
     async def _wait_for_room(self, count: int) -> None:
         """Lets the event loop run, and serves callers in the order in which they came."""
-        self._waiting += 1
+        turn = asyncio.get_running_loop().create_future()
+        self._waiting.append((count, turn))
+        self._admitting = self._admitting or asyncio.create_task(self._admit_waiting())
+        await turn
+
+    async def _admit_waiting(self) -> None:
+        """Wakes callers in groups. One for each turn of the loop would be one for each request."""
         try:
-            async with self._turn_to_wait:
+            while self._waiting:
                 if (overdue_s := time.monotonic() - self._yield_at) >= 0:
                     # Reading one response takes several turns. With too few, answers would wait
                     # unread until their transactions were hedged.
-                    for _ in range(min(1 + int(overdue_s / _MAX_TURN_S * 2), _MAX_YIELDS)):
+                    for _ in range(min(int(overdue_s / _MAX_TURN_S * 2), _MAX_YIELDS)):
                         await asyncio.sleep(0)
                     self._yield_at = time.monotonic() + _MAX_TURN_S
-                while self._room < count:
-                    self._has_room.clear()
-                    await self._has_room.wait()
+                self._has_room.clear()
+                # Those who are woken take their room before this goes on.
+                await (asyncio.sleep(0) if self._wake_group() else self._has_room.wait())
         finally:
-            self._waiting -= 1
+            self._admitting = None
+
+    def _wake_group(self) -> bool:
+        """False if the first caller lacks room."""
+        room = self._room
+        for served in range(min(len(self._waiting), _MAX_WOKEN)):
+            count, turn = self._waiting[0]
+            if not turn.cancelled():
+                if (room := room - count) < 0:
+                    # If it gives up, a later caller may fit.
+                    turn.remove_done_callback(self._look_again)
+                    turn.add_done_callback(self._look_again)
+                    return served > 0
+                turn.set_result(None)
+            self._waiting.popleft()
+        return True
+
+    def _look_again(self, _: object) -> None:
+        self._has_room.set()
 
     def _on_end(self, submission: Submission | BulkSubmission) -> None:
         self._room += self._in_flight.pop(submission)
