@@ -145,6 +145,32 @@ async def test_a_ledger_that_submits_whatever_it_is_shown_cannot_make_a_payment(
         assert isinstance(await client.wait_fate(unsent), Dead)
 
 
+async def test_callers_that_wait_for_room_are_served_in_turn_and_within_the_limit(dev):
+    async with (
+        asyncio.timeout(TIMEOUT_S),
+        Client(dev.committee, Options(max_in_flight=70)) as client,
+    ):
+        served, futures = [], []
+
+        async def send(number, count):
+            futures.append(
+                await client.send_all([KEY.sign(dev.committee, b"") for _ in range(count)])
+            )
+            served.append(number)
+            assert client._room >= 0
+
+        counts = [1, 70, *[1] * 200, 69, 2]
+        calls = [asyncio.create_task(send(*each)) for each in enumerate(counts)]
+        await calls[0]
+        for number in (1, 50):
+            calls[number].cancel()
+        await asyncio.gather(*calls[2:50], *calls[51:])
+        assert served == [it for it in range(len(counts)) if it not in (1, 50)]
+        assert all(
+            isinstance(it, Confirmed) for some in await asyncio.gather(*futures) for it in some
+        )
+
+
 async def test_one_stream_keeps_its_order_across_requests(dev):
     async with Client(dev.committee, Options(hedge_after_s=30, prefer=[1])) as client:
         transactions = [KEY.sign(dev.committee, bytes(10_000)) for _ in range(300)]

@@ -99,6 +99,7 @@ class Client:
         self._streams: Counter[OrderedStream] = Counter()
         self._room = options.max_in_flight
         self._waiting: deque[tuple[int, asyncio.Future[None]]] = deque()
+        self._first_in_line = asyncio.Lock()
         self._admitting: asyncio.Task[None] | None = None
         self._yield_at = 0.0
 
@@ -221,7 +222,7 @@ class Client:
     async def _admit(self, transaction: Transaction) -> None:
         self._catch_up.check_running()
         self._check_signatures((transaction,))
-        if self._room < 1 or self._admitting or time.monotonic() >= self._yield_at:
+        if self._room < 1 or self._is_anyone_waiting() or time.monotonic() >= self._yield_at:
             await self._wait_for_room(1)
 
     async def _admit_to(self, stream: OrderedStream, transaction: Transaction) -> None:
@@ -249,24 +250,37 @@ class Client:
 
     async def _wait_for_room(self, count: int) -> None:
         """Lets the event loop run, and serves callers in the order in which they came."""
-        turn = asyncio.get_running_loop().create_future()
-        self._waiting.append((count, turn))
-        self._admitting = self._admitting or asyncio.create_task(self._admit_waiting())
-        await turn
+        if self._is_anyone_waiting():
+            turn = asyncio.get_running_loop().create_future()
+            self._waiting.append((count, turn))
+            self._admitting = self._admitting or asyncio.create_task(self._admit_waiting())
+            return await turn
+        async with self._first_in_line:
+            await self._let_the_loop_run()
+            while self._room < count:
+                self._has_room.clear()
+                await self._has_room.wait()
+
+    def _is_anyone_waiting(self) -> bool:
+        return self._admitting is not None or self._first_in_line.locked()
+
+    async def _let_the_loop_run(self) -> None:
+        if (overdue_s := time.monotonic() - self._yield_at) >= 0:
+            # Reading one response takes several turns. With too few, answers would wait unread
+            # until their transactions were hedged.
+            for _ in range(min(1 + int(overdue_s / _MAX_TURN_S * 2), _MAX_YIELDS)):
+                await asyncio.sleep(0)
+            self._yield_at = time.monotonic() + _MAX_TURN_S
 
     async def _admit_waiting(self) -> None:
         """Wakes callers in groups. One for each turn of the loop would be one for each request."""
         try:
-            while self._waiting:
-                if (overdue_s := time.monotonic() - self._yield_at) >= 0:
-                    # Reading one response takes several turns. With too few, answers would wait
-                    # unread until their transactions were hedged.
-                    for _ in range(min(int(overdue_s / _MAX_TURN_S * 2), _MAX_YIELDS)):
-                        await asyncio.sleep(0)
-                    self._yield_at = time.monotonic() + _MAX_TURN_S
-                self._has_room.clear()
-                # Those who are woken take their room before this goes on.
-                await (asyncio.sleep(0) if self._wake_group() else self._has_room.wait())
+            async with self._first_in_line:
+                while self._waiting:
+                    await self._let_the_loop_run()
+                    self._has_room.clear()
+                    # Those who are woken take their room before this goes on.
+                    await (asyncio.sleep(0) if self._wake_group() else self._has_room.wait())
         finally:
             self._admitting = None
 
