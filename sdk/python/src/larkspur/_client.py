@@ -254,7 +254,8 @@ class Client:
             turn = asyncio.get_running_loop().create_future()
             self._waiting.append((count, turn))
             self._admitting = self._admitting or asyncio.create_task(self._admit_waiting())
-            return await turn
+            await turn
+            return
         async with self._first_in_line:
             await self._let_the_loop_run()
             while self._room < count:
