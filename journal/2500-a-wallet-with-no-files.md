@@ -46,6 +46,11 @@ The same fact lets a stream name its next transaction before the last is signed,
 Any new syntax changes the state of a log that already holds it, since its outcome was `malformed`. A stranger could send it between a release and the last upgrade, and copies would differ. So the issuer turns references on with a command.
 They are kept beside the balances under longer keys, so the directory's format and every old state hash stay the same.
 
+## Under faults
+
+The fault player's two payers ran for 48 s against `larkspur dev`, were killed four times, and saw the whole committee frozen twice. Its judge found 211 orders settled once each, 44 of them by a later attempt, and 637 answers "paid" and 94 "lapsed" all true.
+The full run `customers` has not been repeated since this change.
+
 ## What is left
 
 An order cannot be closed early, a late call waits for the next attempt, and outcomes need the network. An attempt that expires while the committee is silent still blocks an order that is not ledger-only.
