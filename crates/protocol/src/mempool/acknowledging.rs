@@ -59,7 +59,7 @@ impl Mempool {
         }
     }
 
-    fn say(&mut self, cx: &Context, word: Word, name: BundleRef) {
+    pub(super) fn say(&mut self, cx: &Context, word: Word, name: BundleRef) {
         let now_ms = cx.clock.now_ms;
         if self.pool[name.lane].availability.add(cx.me, word, name, now_ms) {
             let (unsent, _) = self.unsent.get_or_insert((Acknowledgements::default(), now_ms));

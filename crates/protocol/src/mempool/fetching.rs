@@ -1,15 +1,39 @@
 //! Which missing bundles are still on their way, who holds the others, and what becomes of those that are
 //! fetched (L7).
 
-use std::sync::Arc;
+use std::{iter, sync::Arc};
 
-use larkspur_chain::{Bundle, BundleRef};
+use larkspur_chain::{Bundle, BundleRef, ChainState};
 use larkspur_proof::MemberSet;
 
-use super::Mempool;
+use super::{Mempool, availability::Word};
 use crate::context::Context;
 
+/// The most bundles of one lane that are fetched before a block names them.
+const MOST_AHEAD: usize = 16;
+
 impl Mempool {
+    /// The bundles that this member lacks, of the available ones that a leader would take after
+    /// `parent` (L3). The lanes take turns, as they do in a block.
+    pub fn lacking(&self, parent: &ChainState) -> Vec<BundleRef> {
+        let mut lacking = Vec::new();
+        for (lane, &cursor) in self.pool.lanes.iter().zip(&parent.cursors) {
+            let run = iter::successors(lane.availability.next(cursor), |name| {
+                lane.availability.next(name.cursor.next()).filter(|next| next.cursor > name.cursor)
+            });
+            let names = run.filter(|name| lane.get(name).is_none());
+            lacking.extend(names.take(MOST_AHEAD).copied().enumerate());
+        }
+        lacking.sort_by_key(|(turn, _)| *turn);
+        lacking.into_iter().map(|(_, name)| name).collect()
+    }
+
+    /// Whether a missing bundle may yet come over its lane's own connection, where bundles keep their order.
+    pub fn may_be_on_its_way(&self, cx: &Context, name: &BundleRef) -> bool {
+        name.cursor >= self.pool[name.lane].awaited_cursor()
+            && cx.peers.heard().contains(name.lane.member())
+    }
+
     /// The members that have acknowledged it.
     pub fn holders(&self, name: &BundleRef) -> MemberSet {
         let tally = self.pool.get(name.lane).and_then(|it| it.availability.tally(name));
@@ -38,8 +62,59 @@ impl Mempool {
             && since_ms.is_some_and(|since_ms| !cx.clock.passed(since_ms, self.patience_ms(cx)))
     }
 
-    /// Keeps a bundle that was fetched for a block, in case another block names it.
-    pub fn on_fetched(&mut self, bundle: &Arc<Bundle>) {
-        self.pool[bundle.name().lane].availability.keep(bundle);
+    /// Keeps a fetched bundle if it is available, and acknowledges it (L4). An honest member has verified
+    /// its signature, and as a quorum has acknowledged it already, that helps no rival to a quorum.
+    pub fn on_fetched(&mut self, cx: &Context, bundle: &Arc<Bundle>) {
+        let lane = bundle.name().lane;
+        // In its own lane, a member's acknowledgement shows that it has sent the bundle to all (L5).
+        if self.pool[lane].availability.keep(bundle) && lane.member() != cx.me {
+            self.say(cx, Word::Acknowledgement, *bundle.name());
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use larkspur_chain::Cursor;
+
+    use super::*;
+    use crate::{Acknowledgements, fixtures::Member};
+
+    /// An empty bundle in the lane of the leader of `view`.
+    fn bundle(view: u64, incarnation: u64, sequence: u64) -> Arc<Bundle> {
+        Arc::new(Member::leader_of(view).safety.sign_bundle(Cursor { incarnation, sequence }, &[]))
+    }
+
+    /// So many of its six peers acknowledge these. Five are a quorum.
+    fn acknowledge(member: &mut Member, peers: usize, bundles: &[&Arc<Bundle>]) {
+        let Member { cx, safety, mempool, .. } = member;
+        for peer in cx.committee.ids().filter(|&it| it != cx.me).take(peers) {
+            let held = bundles.iter().map(|it| *it.name()).collect();
+            let said = Acknowledgements { held, ..Acknowledgements::default() };
+            mempool.on_acknowledgements(cx, safety, peer, said);
+        }
+    }
+
+    #[test]
+    fn only_what_a_leader_would_take_next_is_fetched_before_it_is_ordered() {
+        let member = &mut Member::leader_of(1);
+        let [passed, first, second, short, after_gap] =
+            [(1, 0), (2, 0), (2, 1), (2, 2), (2, 3)].map(|(it, nth)| bundle(2, it, nth));
+        acknowledge(member, 5, &[&passed, &first, &second, &after_gap]);
+        acknowledge(member, 4, &[&short]);
+        let lacking = |it: &Member| it.mempool.lacking(it.safety.committed_state());
+        assert_eq!(lacking(member), [*first.name(), *second.name()]);
+        member.mempool.on_fetched(&member.cx, &first);
+        assert_eq!(lacking(member), [*second.name()]);
+    }
+
+    #[test]
+    fn a_fetched_bundle_is_acknowledged_only_if_it_is_available_and_of_another_lane() {
+        for (view, peers, acknowledges) in [(2, 5, true), (2, 4, false), (1, 5, false)] {
+            let (member, bundle) = (&mut Member::leader_of(1), bundle(view, 1, 0));
+            acknowledge(member, peers, &[&bundle]);
+            member.mempool.on_fetched(&member.cx, &bundle);
+            assert_eq!(member.mempool.holders(bundle.name()).contains(member.cx.me), acknowledges);
+        }
     }
 }
