@@ -76,7 +76,7 @@ pub use safety::{Advance, Appended, Safety, SafetySetup};
 pub use signer::{Signer, initial_safety_state, newest_headers};
 pub use standby::{Standby, Wanted, epoch_of_disk};
 pub use tree::{BlockTree, Gap, Node};
-pub use verdicts::{Check, Checked};
+pub use verdicts::{Check, Checked, Finding};
 pub use votes::{EarlyShare, Progress, Qc, Vote};
 pub use write_buffer::{
     Durable, PendingSync, SyncKind, Synced, Unsynced, VotingMessage, Waiting, WriteBuffer,

@@ -1,83 +1,88 @@
 //! Which clients' signatures count as valid (K2).
 //!
 //! Whether a signature is valid is a fact, the same for everyone, so consensus need not wait for
-//! it. A member learns the fact while the block commits: by its own check, or from f+1 others, of
+//! it. A member learns the fact by the time that the block commits: by its own check, or from f+1 others, of
 //! whom at least one is honest. Who checks what, and when, is up to the caller.
 
 use std::sync::Arc;
 
-use larkspur_chain::{BlockId, Bundle};
+use larkspur_chain::{BlockId, Bundle, BundleRef};
 use larkspur_proof::{Committee, Digest, Height, MemberId, MemberSet, Transaction};
 
 use crate::{Node, tally::ByHeight};
 
-/// Some lanes' bundles in one block, whose clients' signatures this member must check.
+/// Some bundles whose clients' signatures this member will check.
 #[derive(Debug)]
-pub struct Check {
-    block: BlockId,
-    bundles: Vec<Arc<Bundle>>,
-    /// Whether the bundles were known to come from their lanes' members when the check began.
-    is_authentic: bool,
-}
+pub struct Check(Vec<Arc<Bundle>>);
 
 /// The result of a [`Check`].
 #[derive(Debug)]
-pub struct Checked {
-    block: BlockId,
-    good: MemberSet,
-    bad: MemberSet,
-    is_authentic: bool,
+pub struct Checked(Vec<Finding>);
+
+/// What this member's own check found in one bundle. Only [`Check::run`] makes one. A bundle's name
+/// covers all of it, so a finding holds in every block that has that name.
+#[derive(Clone, Copy, Debug)]
+pub struct Finding {
+    name: BundleRef,
+    is_good: bool,
 }
 
 impl Check {
-    /// The check of these lanes in a block, or `None` if it has none of them, or lacks what that takes.
-    pub fn new(node: &Node, block: BlockId, lanes: MemberSet) -> Option<Self> {
-        let bundles =
-            node.contents().bundles().filter(|it| lanes.contains(it.name().lane.member()));
-        let bundles: Vec<_> = bundles.cloned().collect();
-        let is_needed = node.contents().is_checkable(lanes) && !bundles.is_empty();
-        is_needed.then(|| Self { block, bundles, is_authentic: node.is_authentic() })
+    /// The check of these bundles.
+    pub fn new(bundles: Vec<Arc<Bundle>>) -> Self {
+        Self(bundles)
     }
 
     /// How many signatures there are.
     pub fn transactions(&self) -> usize {
-        self.bundles.iter().map(|bundle| bundle.transactions().len()).sum()
+        self.0.iter().map(|bundle| bundle.transactions().len()).sum()
     }
 
-    /// Checks all at once, and lane by lane only if that fails.
+    /// Checks all at once, and bundle by bundle only if that fails.
     pub fn run(self, mut all_good: impl FnMut(Vec<&Transaction>) -> bool) -> Checked {
-        let mut passes = |lanes: MemberSet| {
-            let bundles =
-                self.bundles.iter().filter(|bundle| lanes.contains(bundle.name().lane.member()));
-            all_good(bundles.flat_map(|bundle| bundle.transactions()).collect())
+        let are_all_good = all_good(self.0.iter().flat_map(|it| it.transactions()).collect());
+        let finding = |bundle: &Arc<Bundle>| Finding {
+            name: *bundle.name(),
+            is_good: are_all_good || all_good(bundle.transactions().iter().collect()),
         };
-        let lanes: MemberSet =
-            self.bundles.iter().map(|bundle| bundle.name().lane.member()).collect();
-        let good = match passes(lanes) {
-            true => lanes,
-            false => lanes.iter().filter(|&lane| passes([lane].into_iter().collect())).collect(),
-        };
-        let bad = MemberSet(lanes.0 & !good.0);
-        Checked { block: self.block, good, bad, is_authentic: self.is_authentic }
+        Checked(self.0.iter().map(finding).collect())
     }
 }
 
 impl Checked {
-    /// The block.
-    pub fn block(&self) -> BlockId {
-        self.block
+    /// One for each bundle, in the check's order.
+    pub fn findings(&self) -> &[Finding] {
+        &self.0
+    }
+}
+
+impl Finding {
+    /// The bundle.
+    pub fn name(&self) -> &BundleRef {
+        &self.name
     }
 
-    /// The members proven to have put an invalid signature in their own lanes. A leader can make
-    /// up bundles for any lane, and those prove nothing.
-    pub fn forgers(&self) -> MemberSet {
-        if self.is_authentic { self.bad } else { MemberSet::default() }
+    /// Whether all of its clients' signatures are valid.
+    pub fn is_good(&self) -> bool {
+        self.is_good
     }
+}
 
-    pub(crate) fn record_in(&self, node: &mut Node) {
-        node.good_lanes.0 |= self.good.0;
-        node.bad_lanes.0 |= self.bad.0;
+/// A lane's part of a block is good once every bundle in it was found good, and bad once any was not (K2).
+pub(crate) fn record(node: &mut Node, finding_of: impl Fn(&BundleRef) -> Option<Finding>) {
+    let lanes = node.block().lanes();
+    let (mut good, mut bad) = (lanes, MemberSet::default());
+    for name in node.block().bundles.iter().filter(|name| lanes.contains(name.lane.member())) {
+        let is_good = finding_of(name).filter(|it| it.name == *name).map(|it| it.is_good);
+        if is_good != Some(true) {
+            good.remove(name.lane.member());
+        }
+        if is_good == Some(false) {
+            bad.insert(name.lane.member());
+        }
     }
+    node.good_lanes.0 |= good.0;
+    node.bad_lanes.0 |= bad.0;
 }
 
 /// The lanes of a block in which no bad signature has been found so far.

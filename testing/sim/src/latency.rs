@@ -4,7 +4,6 @@
 use std::{sync::mpsc, thread};
 
 use larkspur_proof::{CertificateKind, MemberId};
-use larkspur_protocol::Tuning;
 use larkspur_sim::{Answer, Attack, Fault, Options, Outcome, Scenario, Target, Traffic, Work, run};
 use parking_lot::Mutex;
 
@@ -54,9 +53,6 @@ pub struct Table {
     /// The kind of certificate that clients ask for: `early` or `final`.
     #[arg(long, default_value_t)]
     certificate: CertificateKind,
-    /// How many members beyond the f+1 needed check each signature [default: by how many are up].
-    #[arg(long)]
-    spare_checkers: Option<usize>,
 }
 
 impl Table {
@@ -153,9 +149,8 @@ impl Table {
     fn continent(&self) -> Scenario {
         let light = Scenario::continent(0, self.members.into(), WARM_UP_MS / 1_000 + self.seconds);
         let traffic = Traffic { clients: 4, gap_ms: self.gap_ms, ..light.traffic };
-        let tuning = Tuning { spare_checkers: self.spare_checkers, ..light.tuning };
         let wants_final = self.certificate == CertificateKind::Final;
-        Scenario { traffic, tuning, wants_final, bandwidth_mbit: self.mbit, ..light }
+        Scenario { traffic, wants_final, bandwidth_mbit: self.mbit, ..light }
     }
 }
 

@@ -58,6 +58,12 @@ impl PooledLane {
         self.availability.first_from(self.awaited_cursor())?.acknowledged_ms
     }
 
+    /// The acknowledged bundles from `cursor` on, and when each arrived.
+    pub fn acknowledged_from(&self, cursor: Cursor) -> impl Iterator<Item = (&Arc<Bundle>, u64)> {
+        let held = self.acknowledged.iter().skip_while(move |it| it.bundle.name().cursor < cursor);
+        held.map(|it| (&it.bundle, it.arrived_ms))
+    }
+
     /// When an acknowledged bundle arrived.
     pub fn arrived_ms(&self, name: &BundleRef) -> Option<u64> {
         self.acknowledged.get(name).map(|held| held.arrived_ms)

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use larkspur_chain::{Bundle, BundleRef, Lane};
+use larkspur_chain::{Bundle, BundleRef, Cursor, Lane};
 use larkspur_proof::{MemberId, MemberSet};
 use larkspur_safety::{Misbehaviour, Safety};
 
@@ -25,6 +25,15 @@ impl Mempool {
         if self.unverified.is_full() {
             self.verify(cx, safety);
         }
+    }
+
+    /// The acknowledged bundles of a member's lane from `cursor` on, and when each arrived.
+    pub fn acknowledged_from(
+        &self,
+        lane: MemberId,
+        cursor: Cursor,
+    ) -> impl Iterator<Item = (&Arc<Bundle>, u64)> {
+        self.pool.lanes[lane.index()].acknowledged_from(cursor)
     }
 
     pub fn has_unverified(&self) -> bool {

@@ -1,11 +1,15 @@
 //! From a block to its batch, and the shares that this member gives it.
 
-use larkspur_chain::{BlockId, ChainLink, Checkpoint, Halt, Record, Source, UncertifiedBatch};
+use larkspur_chain::{
+    BlockId, BundleRef, ChainLink, Checkpoint, Halt, Record, Source, UncertifiedBatch,
+};
 use larkspur_proof::{Header, Height, MemberId, MemberSet};
 
 use super::{Appended, Safety};
 use crate::{
-    Checked, Finished, Gap, Job, Node, Signer, jobs::Underived, verdicts::unrefuted_lanes,
+    Finding, Finished, Gap, Job, Node, Signer,
+    jobs::Underived,
+    verdicts::{self, unrefuted_lanes},
 };
 
 /// The most blocks in one job. With a backlog, the first are indexed while the next are derived.
@@ -18,9 +22,11 @@ impl Safety {
         self.verdicts.add_claim(from, block, lanes);
     }
 
-    /// Notes the result of this member's own check.
-    pub fn on_checked(&mut self, checked: &Checked) {
-        self.tree.get_mut(&checked.block()).into_iter().for_each(|node| checked.record_in(node));
+    /// Notes what this member's own checks have found in the bundles of a complete block.
+    pub fn record_findings(&mut self, id: BlockId, of: impl Fn(&BundleRef) -> Option<Finding>) {
+        if let Some(node) = self.tree.get_mut(&id).filter(|node| node.contents().is_whole()) {
+            verdicts::record(node, of);
+        }
     }
 
     /// Counts this member's own lane as checked, since it verified those transactions when it took

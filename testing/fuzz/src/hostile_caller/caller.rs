@@ -314,8 +314,14 @@ impl Caller {
                 4 => safety.accept_own_lane(id),
                 5 => safety.on_claim(choices.member(), id, lanes),
                 _ => {
-                    let check = Check::new(safety.tree().get(&id)?, id, lanes)?;
-                    safety.on_checked(&check.run(|_| !choices.one_in(2)));
+                    let bundles = safety.tree().get(&id)?.contents().bundles();
+                    let bundles =
+                        bundles.filter(|it| lanes.contains(it.name().lane.member())).cloned();
+                    let checked = Check::new(bundles.collect()).run(|_| !choices.one_in(2));
+                    let findings = checked.findings();
+                    safety.record_findings(id, |name| {
+                        findings.iter().find(|it| it.name() == name).or(findings.first()).copied()
+                    });
                 }
             }
         }

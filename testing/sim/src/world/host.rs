@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use larkspur_proof::{Committees, Height, MemberId, Round};
 use larkspur_protocol::{
-    BlockId, Departure, Event, Halt, Kept, Message, Now, OldLane, PendingSync, ProcessNonce,
-    Recovered, Replica, Setup, Standby, Status,
+    Departure, Event, Halt, Kept, Message, Now, OldLane, PendingSync, ProcessNonce, Recovered,
+    Replica, Setup, Standby, Status,
 };
 
 use super::entry::Entry;
@@ -111,7 +111,6 @@ pub struct Process {
     pub accepted_ms: u64,
     /// How long its log was when its lane last held a transaction.
     pub lane_height: Height,
-    claimed: BTreeSet<BlockId>,
     incarnations: BTreeSet<u64>,
 }
 
@@ -280,7 +279,6 @@ impl Host {
             voted_ms: 0,
             accepted_ms: 0,
             lane_height: Height(0),
-            claimed: BTreeSet::new(),
             incarnations: BTreeSet::new(),
         });
         Ok(())
@@ -303,9 +301,6 @@ impl Host {
                 if self.amnesia != Amnesia::RolledBack {
                     self.amnesia = Amnesia::None;
                 }
-            }
-            Message::Claim(block, _) => {
-                coverage.note_if(!process.claimed.insert(*block), Path::FallbackCheck);
             }
             Message::Bundle(bundle) => {
                 let is_new = process.incarnations.insert(bundle.name().cursor.incarnation);

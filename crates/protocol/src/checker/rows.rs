@@ -1,0 +1,162 @@
+//! Which members check which lane (K1, K4).
+//!
+//! A lane's *row* is its own member and then the members after it, by number, without those that are
+//! not working. It depends on no block, so a member knows its part when a bundle arrives. Only a lane
+//! that dominates a block has a row that turns with the height, or its few checkers would set its rate.
+
+use larkspur_chain::{Block, Load};
+use larkspur_proof::{Height, MemberId, MemberSet};
+
+use crate::context::Context;
+
+/// The members who were not asked to check a lane step in for it in this many groups (K3).
+pub const RESERVES: usize = 3;
+/// A lane can do without this many of its checkers, unless work queues.
+const LEAST_SPARE: usize = 2;
+/// A lane with fewer signatures in a block is no burden, whatever part of the block it is.
+const DOMINANT_SIGNATURES: usize = Load::BUNDLE_LIMIT.transactions / 2;
+
+/// The lanes that dominate one block, and its height.
+#[derive(Clone, Copy, Default)]
+pub struct Dominant {
+    pub lanes: MemberSet,
+    height: Height,
+}
+
+impl Dominant {
+    /// Those of a linked block that have a third of it, or four times an equal share.
+    pub fn in_block(block: &Block, size: usize) -> Self {
+        let mut parts = vec![0; size];
+        for name in &block.bundles {
+            parts[name.lane.member().index()] += name.load.transactions;
+        }
+        let all = block.load().transactions;
+        let least = DOMINANT_SIGNATURES.max((all / 3).min(4 * all / size));
+        let lanes = (0..).map(MemberId).zip(parts).filter(|(_, part)| *part >= least);
+        Self { lanes: lanes.map(|(lane, _)| lane).collect(), height: block.id().height }
+    }
+}
+
+/// This member's view of the rows, for one step.
+pub struct Rows {
+    me: MemberId,
+    size: usize,
+    max_faulty: usize,
+    working: MemberSet,
+    relieved: MemberSet,
+    /// How many members check each lane at once, and how many would with the spares.
+    checkers: usize,
+    with_spares: usize,
+}
+
+impl Rows {
+    /// With CPU to spare, a lane's checkers are to the working members as f+1 is to a quorum. The quorum
+    /// whose votes come first then has f+1 of them, and no verdict waits for a more distant member.
+    ///
+    /// The spares are left out while work queues, but not under a high load. Members are then seldom
+    /// idle, so fallback checks would come late.
+    pub fn new(cx: &Context, is_busy: bool) -> Self {
+        let (size, max_faulty, quorum) =
+            (cx.committee.size(), cx.committee.max_faulty(), cx.committee.quorum());
+        let is_working = |&it: &MemberId| cx.is_working(it) && !cx.peers.frozen.contains(it);
+        let working: MemberSet = cx.committee.ids().filter(is_working).collect();
+        let (needed, is_high) = (max_faulty + 1, cx.is_load_high());
+        let spare = match is_high || cx.pace.is_short_of_cpu() {
+            true => LEAST_SPARE,
+            false => LEAST_SPARE.max(needed * working.len().saturating_sub(quorum) / quorum),
+        };
+        let with_spares = size.min(needed + spare);
+        let checkers = if is_busy && !is_high { needed } else { with_spares };
+        let relieved = if is_high { cx.relief.relieved(working) } else { MemberSet::default() };
+        Self { me: cx.me, size, max_faulty, working, relieved, checkers, with_spares }
+    }
+
+    /// The lanes that this member checks without waiting for others.
+    pub fn assigned(&self, dominant: Dominant) -> MemberSet {
+        match self.relieved.contains(self.me) {
+            true => MemberSet::default(),
+            false => {
+                self.lanes(MemberSet(self.working.0 & !self.relieved.0), self.checkers, dominant)
+            }
+        }
+    }
+
+    /// The lanes that it checks once so many groups of `reserves` have been called. With all of them,
+    /// that is every lane.
+    pub fn called(&self, reserves: usize, dominant: Dominant) -> MemberSet {
+        let group = (self.size - self.with_spares).div_ceil(RESERVES);
+        self.lanes(self.working, self.with_spares + reserves * group, dominant)
+    }
+
+    /// Whether there are members that a turning row could bring in.
+    pub fn has_reserves(&self) -> bool {
+        self.checkers < self.working.len()
+    }
+
+    /// The lanes in whose rows fewer than `checkers` of the `counted` members come before this one.
+    fn lanes(&self, counted: MemberSet, checkers: usize, dominant: Dominant) -> MemberSet {
+        let Self { me, size, .. } = *self;
+        let id = |index: usize| MemberId((index % size) as u8);
+        let mut before = 0;
+        let is_near = |&lane: &MemberId| {
+            before += usize::from(lane != me && counted.contains(lane));
+            before < checkers
+        };
+        let fixed = (0..size).map(|steps| id(me.index() + size - steps)).take_while(is_near);
+
+        // Each height's checkers begin where the last one's ended, so the lane loads all members alike.
+        let others = size.max(2) - 1;
+        let first = (dominant.height.0 % others as u64) as usize * self.max_faulty;
+        let is_near = |&lane: &MemberId| {
+            let rest = (first..first + others).map(|nth| id(lane.index() + 1 + nth % others));
+            let before = [lane].into_iter().chain(rest).take_while(|&it| it != me);
+            before.filter(|&it| counted.contains(it)).count() < checkers
+        };
+        let turning = dominant.lanes.iter().filter(is_near);
+        fixed.filter(|&lane| !dominant.lanes.contains(lane)).chain(turning).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const ALL: MemberSet = MemberSet(0x7fff_ffff);
+
+    /// The lanes of one of 31 members, with twelve checkers for each lane.
+    fn lanes(me: MemberId, working: MemberSet, dominant: Dominant) -> MemberSet {
+        let (relieved, checkers, with_spares) = (MemberSet::default(), 12, 12);
+        Rows { me, size: 31, max_faulty: 10, working, relieved, checkers, with_spares }
+            .assigned(dominant)
+    }
+
+    #[test]
+    fn each_lane_has_as_many_working_checkers_and_each_of_those_as_many_working_lanes() {
+        for down in [0, 0x3ff, 0x2222_2222, 0x7000_0007] {
+            let working = MemberSet(ALL.0 & !down);
+            let lanes = |me| lanes(me, working, Dominant::default());
+            for id in ALL.iter() {
+                assert_eq!(working.iter().filter(|&me| lanes(me).contains(id)).count(), 12);
+            }
+            for me in working.iter() {
+                assert!(lanes(me).contains(me));
+                assert_eq!(lanes(me).intersection(working).len(), 12);
+            }
+        }
+    }
+
+    #[test]
+    fn a_dominant_lane_loads_all_other_members_about_alike() {
+        let lane = MemberId(4);
+        let checks = |me, height| {
+            let dominant = Dominant { lanes: [lane].into_iter().collect(), height: Height(height) };
+            lanes(me, ALL, dominant).contains(lane)
+        };
+        for height in 0..30 {
+            assert_eq!(ALL.iter().filter(|&me| checks(me, height)).count(), 12);
+        }
+        for me in ALL.iter().filter(|&me| me != lane) {
+            assert!((1..=2).contains(&(0..3).filter(|&height| checks(me, height)).count()));
+        }
+    }
+}
