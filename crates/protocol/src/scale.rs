@@ -76,6 +76,11 @@ impl Scale {
         self.bytes.raise(recent.bytes, at.now_ms);
     }
 
+    /// How much the log grows by in `span_ms` at its recent rate.
+    pub fn recent_bytes(&self, span_ms: u64, now_ms: u64) -> usize {
+        ((self.bytes.remembered(now_ms) as u64).saturating_mul(span_ms) / SPAN_MS) as usize
+    }
+
     /// The most that this member puts in a block.
     pub fn full_block(&self, now_ms: u64) -> Load {
         let (base, most) = (Load::BASE_BLOCK, Load::BLOCK_LIMIT);

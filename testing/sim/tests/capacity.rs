@@ -67,11 +67,14 @@ fn a_member_whose_checks_are_slow_is_relieved_of_them() {
     let mut scenario = Scenario { size: 5, ..loaded(&[0, 1, 2, 3], 2_000) };
     scenario = scenario.with(0, START_MS + 2_000, &[4], Fault::SlowChecks(300));
     let outcome = play(&scenario);
-    let full = outcome.published.values().filter(|it| it.header.count > 100);
-    let has_checked = Vec::from_iter(full.map(|it| {
-        let mut lanes = outcome.checkers.iter().filter(|((_, at), _)| *at == it.header.height);
-        lanes.any(|((lane, _), checkers)| lane.0 != 4 && checkers.contains(MemberId(4)))
-    }));
-    let (checked, all) = (has_checked.iter().filter(|&&it| it).count(), has_checked.len());
-    assert!((1..all / 4).contains(&checked), "it had a part in {checked} blocks of {all}");
+    // The load is high, and its queue has been noticed, within half a second.
+    let checked = |host| -> usize {
+        outcome
+            .checked
+            .range((host, START_MS + 500)..(host, START_MS + 2_000))
+            .map(|(_, count)| count)
+            .sum()
+    };
+    let (slow, other) = (checked(4), checked(0));
+    assert!((1..other / 4).contains(&slow), "it checked {slow} signatures, and another {other}");
 }

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use larkspur_chain::{Block, Bundle, BundleRef, Cursor, Load};
-use larkspur_proof::{Committee, Height, MemberId, MemberSet};
+use larkspur_chain::{Bundle, BundleRef, Cursor, Load};
+use larkspur_proof::{Committee, MemberId, MemberSet};
 
 use super::rows::{Dominant, Rows};
 use crate::{context::Context, mempool::Mempool};
@@ -21,25 +21,19 @@ pub struct Arrivals {
     limit: usize,
     /// By lane: until when its row is not known before its block is.
     turning_until_ms: Vec<u64>,
-    /// The last committed block that has been counted.
-    committed: Height,
 }
 
 impl Arrivals {
     pub fn new(committee: &Committee) -> Self {
         let limit = Load::lane_limit(committee).transactions;
         let (advanced, turning_until_ms) = (vec![0; committee.size()], vec![0; committee.size()]);
-        Self { advanced, limit, turning_until_ms, committed: Height(0) }
+        Self { advanced, limit, turning_until_ms }
     }
 
-    /// Takes note of a committed block, unless it has done so before. Call it for older blocks first.
-    pub fn on_committed(&mut self, block: &Block) {
-        if block.id().height > self.committed {
-            self.committed = block.id().height;
-            for name in &block.bundles {
-                let advanced = &mut self.advanced[name.lane.member().index()];
-                *advanced = advanced.saturating_sub(name.load.transactions);
-            }
+    pub fn on_committed(&mut self, bundles: &[BundleRef]) {
+        for name in bundles {
+            let advanced = &mut self.advanced[name.lane.member().index()];
+            *advanced = advanced.saturating_sub(name.load.transactions);
         }
     }
 

@@ -12,6 +12,7 @@ use super::{
     advance::Shortage,
     availability::Availability,
     queue::{Held, Queue},
+    stockpiles::LastTurn,
 };
 use crate::admission::cost;
 
@@ -30,6 +31,7 @@ pub struct PooledLane {
     /// Whether its member may have failed while it was sending its last bundle to everyone (L8).
     pub is_quiet: bool,
     pub shortage: Shortage,
+    pub last_turn: LastTurn,
 }
 
 impl PooledLane {
@@ -106,6 +108,7 @@ impl Pool {
             barred_until_ms: 0,
             is_quiet: false,
             shortage: Shortage::default(),
+            last_turn: LastTurn::default(),
         };
         let most = Load::lane_limit(committee);
         Self { lanes: committee.ids().map(lane).collect(), limit: most + most }

@@ -3,12 +3,13 @@
 use std::{iter, sync::Arc};
 
 use larkspur_chain::{Bundle, BundleRef, Cursor, Load};
-use larkspur_proof::{MemberId, Signature, fixtures::Fixture};
+use larkspur_proof::{MemberId, MemberSet, Signature, fixtures::Fixture};
 
 use super::{
     availability::{Availability, Word},
     pool::Pool,
     selection::Selector,
+    stockpiles::Budget,
 };
 
 pub const SIZE: usize = 31;
@@ -19,12 +20,21 @@ pub struct Scene {
     fixture: Fixture,
     pub pool: Pool,
     selector: Selector,
+    /// Without punctual members, no bundle is scarce.
+    pub punctual: MemberSet,
+    pub budget_bytes: usize,
 }
 
 impl Scene {
     pub fn new() -> Self {
         let fixture = Fixture::new(SIZE);
-        Self { pool: Pool::new(&fixture.committee), fixture, selector: Selector::default() }
+        Self {
+            pool: Pool::new(&fixture.committee),
+            fixture,
+            selector: Selector::default(),
+            punctual: MemberSet::default(),
+            budget_bytes: 0,
+        }
     }
 
     /// A bundle of `count` transactions arrives from its own member.
@@ -61,7 +71,8 @@ impl Scene {
         optimistic_bytes: usize,
     ) -> Vec<BundleRef> {
         let limits = (Load::BASE_BLOCK, vec![optimistic_bytes; SIZE]);
-        self.selector.select((&self.pool.lanes, cursors), limits, 0).bundles
+        let budget = Budget::new(self.punctual, SIZE, self.budget_bytes);
+        self.selector.select((&self.pool.lanes, cursors), limits, budget, 0).bundles
     }
 
     pub fn availability(&mut self) -> &mut Availability {

@@ -6,11 +6,13 @@ use larkspur_chain::{BundleRef, ChainState, Cursor, Load, rules::BLOCK_BUNDLES};
 use larkspur_proof::MemberId;
 use larkspur_safety::Safety;
 
-use super::{Mempool, advance::advance_bytes, availability::Tally, pool::PooledLane};
+use super::{
+    Mempool, advance::advance_bytes, availability::Tally, pool::PooledLane, stockpiles::Budget,
+};
 use crate::context::Context;
 
 /// A lane's turn has at most this many bundles, so that tiny ones cannot fill a block either.
-const TURN_BUNDLES: usize = BLOCK_BUNDLES / 8;
+pub const TURN_BUNDLES: usize = BLOCK_BUNDLES / 8;
 /// Optimistic proposals (L8) only save the time that acknowledgements take. A bundle that has no quorum
 /// after this long has been kept from some members, and they would have to fetch it.
 const OPTIMISTIC_MS: u64 = 500;
@@ -26,7 +28,7 @@ pub struct Selection {
 /// What a leader remembers from one selection to the next.
 #[derive(Default)]
 pub struct Selector {
-    /// The lane whose turn it was when a block last became full.
+    /// The lane whose turn it was when a block last became full, or used up the budget (L12).
     cut_off: usize,
 }
 
@@ -44,7 +46,15 @@ impl Mempool {
             false => most_bytes.saturating_sub(lane.at_risk_bytes(from, to)),
         };
         let limits = (cx.full_block(), lanes.map(left).collect());
-        self.selector.select((&self.pool.lanes, &parent.cursors), limits, now_ms)
+        let budget = Budget::after(cx, safety, &self.pool.lanes, parent.ballot.block);
+        self.selector.select((&self.pool.lanes, &parent.cursors), limits, budget, now_ms)
+    }
+
+    /// Takes note of a newly committed block's bundles (L12).
+    pub fn on_committed(&mut self, bundles: &[BundleRef], now_ms: u64) {
+        for name in bundles {
+            self.pool[name.lane].last_turn.on_committed(name.load, now_ms);
+        }
     }
 
     /// Optimistic proposals (L8): this member is serving a bundle to a peer that has asked for it.
@@ -70,7 +80,8 @@ impl Mempool {
             let tallies = lane.availability.next_tallies(cursor);
             // All were sent a bundle of its own that it holds, but perhaps not one from before a restart.
             let is_own = move |it: &Tally| id == me && it.acknowledged.contains(me);
-            tallies.filter_map(move |it| if is_own(it) { it.acknowledged_ms } else { it.due_ms })
+            let due_ms = |it: &Tally| Some(it.due_ms?.max(lane.last_turn.reached_ms()));
+            tallies.filter_map(move |it| if is_own(it) { it.acknowledged_ms } else { due_ms(it) })
         });
         bundles_ms.chain(self.round_due_since_ms(committed)).min()
     }
@@ -84,12 +95,15 @@ impl Selector {
         &mut self,
         (lanes, cursors): (&[PooledLane], &[Cursor]),
         (most, mut advances): (Load, Vec<usize>),
+        mut budget: Budget,
         now_ms: u64,
     ) -> Selection {
         let size = cursors.len();
         let share = Load { transactions: most.transactions / size, bytes: most.bytes / size };
         let (mut turn_limit, mut turn_bundles) = (share, (BLOCK_BUNDLES / size).min(TURN_BUNDLES));
         let (mut cursors, mut bundles, mut load) = (cursors.to_vec(), Vec::new(), Load::default());
+        // The lane after the last that used the budget, and whether the budget held any lane back.
+        let (mut next_scarce, mut is_short) = (self.cut_off, false);
         for pass in 0.. {
             let before = bundles.len();
             for index in (0..size).map(|step| (self.cut_off + step) % size) {
@@ -100,12 +114,19 @@ impl Selector {
                     if !turn.fits(turn_limit) || at_risk_bytes > advances[index] {
                         break;
                     }
+                    if !budget.allows(&lanes[index], name) {
+                        is_short = true;
+                        break;
+                    }
                     load += name.load;
                     if !load.fits(most) || bundles.len() == BLOCK_BUNDLES {
                         self.cut_off = index;
                         return Selection { bundles, is_full: true };
                     }
                     advances[index] -= at_risk_bytes;
+                    if budget.take(&lanes[index], name) {
+                        next_scarce = (index + 1) % size;
+                    }
                     cursors[index] = name.cursor.next();
                     bundles.push(*name);
                 }
@@ -114,6 +135,9 @@ impl Selector {
                 break;
             }
             (turn_limit, turn_bundles) = (Load::BUNDLE_LIMIT, TURN_BUNDLES);
+        }
+        if is_short {
+            self.cut_off = next_scarce;
         }
         Selection { bundles, is_full: false }
     }

@@ -90,6 +90,8 @@ pub struct Outcome {
     pub checkpoints: BTreeMap<Digest, Bytes>,
     /// For each lane and height, the honest members that said they had checked it.
     pub checkers: BTreeMap<(MemberId, Height), MemberSet>,
+    /// How many signatures each host began to check, and when.
+    pub checked: BTreeMap<(usize, u64), usize>,
     /// How much the members did.
     pub work: Work,
     /// How often a log was damaged.

@@ -187,6 +187,7 @@ impl World<'_> {
         let signature_us = self.scenario.signature_us
             * self.faults_of(host).filter_map(weakness).max().unwrap_or(1);
         let verify_us = check.transactions() as u64 * signature_us;
+        *self.outcome.checked.entry((host, self.now_ms)).or_default() += check.transactions();
         let mut is_forged = false;
         let checked = check.run(|transactions| {
             let is_good = transactions.into_iter().all(keys::is_well_signed);

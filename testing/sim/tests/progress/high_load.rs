@@ -33,10 +33,8 @@ fn a_block_of_the_largest_size_gets_no_honest_lane_barred() {
 
 /// Each attacker's burst is a stockpile of its lane, and all become due at once.
 #[test]
-#[should_panic(expected = "an honest leader was deposed")]
-fn known_issue_the_largest_bursts_of_signatures_depose_an_honest_leader() {
-    // Some seeds show it, and the search ends at the first.
-    for seed in (4..16).chain(0..4) {
+fn the_largest_bursts_of_signatures_depose_no_honest_leader() {
+    for seed in 0..16 {
         let scenario = attacked(seed, 22, 10, &[LateCertificates, InstantHandover, LargestBursts]);
         assert_nobody_deposed(&play(&scenario));
     }

@@ -1,11 +1,11 @@
-//! Byzantine lanes that load the committee, on limited links (L6, L7). Each of these runs
+//! Byzantine lanes that load the committee, on limited links (L6, L7, L12). Each of these runs
 //! passes if its first attack is left out.
 
 use clap::ValueEnum;
 use larkspur_proof::MemberId;
 use larkspur_sim::{
     Attack::{self, *},
-    Flood, Options, Outcome, Promise, Scenario, run,
+    Experiment, Flood, Options, Outcome, Promise, Scenario, run,
 };
 
 use crate::{assert_keeps, assert_nobody_deposed, busy, play, with_short_terms};
@@ -33,14 +33,20 @@ fn flooded(per_ms: usize, payload_bytes: usize, scenario: Scenario) -> Scenario 
 }
 
 #[test]
-#[should_panic(expected = "an honest leader was deposed")]
-fn known_issue_a_stockpile_deposes_honest_leaders() {
+fn a_stockpile_deposes_no_honest_leader() {
     assert_nobody_deposed(&play(&limited(1_000, 6, &[Stockpile, Abstain, InstantHandover])));
 }
 
 #[test]
-#[should_panic(expected = "a client waited beyond the published bound")]
-fn known_issue_a_stockpile_on_slow_links_stalls_beyond_the_published_bound() {
+#[should_panic(expected = "an honest leader was deposed")]
+fn known_issue_a_stockpile_on_slow_links_deposes_honest_leaders() {
+    let flags =
+        "--members 16 --attack stockpile,abstain --from-view 8 --mbit 300 --ms 9000 --rate 10";
+    assert_nobody_deposed(&play(&Experiment::of(flags).scenario()));
+}
+
+#[test]
+fn a_stockpile_on_slow_links_stalls_only_within_the_published_bound() {
     let scenario = limited(300, 8, &[Stockpile, Abstain, MuteLeader]);
     assert_keeps(Promise::Liveness, &scenario, "a client waited beyond the published bound");
     let (_, longest_ms) = latency_ms(&scenario, &play(&scenario), 2_000);
@@ -48,8 +54,7 @@ fn known_issue_a_stockpile_on_slow_links_stalls_beyond_the_published_bound() {
 }
 
 #[test]
-#[should_panic(expected = "a client waited beyond the published bound")]
-fn known_issue_a_stockpile_stalls_four_members_beyond_the_published_bound_on_any_links() {
+fn a_stockpile_stalls_four_members_only_within_the_published_bound() {
     for seed in 0..12 {
         let mut scenario = crate::attacked(seed, 4, 35, &[Stockpile, Abstain, MuteLeader]);
         scenario.traffic.gap_ms = 50;

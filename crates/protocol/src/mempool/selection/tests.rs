@@ -67,3 +67,23 @@ fn a_bundle_takes_less_of_a_leaders_optimism_the_more_honest_members_must_hold_i
         );
     }
 }
+
+/// Three lanes have three full bundles each. Members 21 and on have acknowledged only those of the last lane.
+#[test]
+fn beyond_a_turn_of_each_lane_scarce_bundles_share_one_budget() {
+    let mut scene = Scene::new();
+    for (lane, sequence) in (0..3).flat_map(|lane| (0..3).map(move |nth| (lane, nth))) {
+        let name = scene.arrive(MemberId(lane), (1, sequence), Load::BUNDLE_LIMIT.transactions);
+        scene.say(if lane == 2 { 22 } else { 21 }, Word::Acknowledgement, name);
+        scene.budget_bytes = 3 * name.load.bytes;
+    }
+    scene.punctual = MemberSet((1 << 22) - 1);
+    let counts = |scene: &mut Scene| {
+        let proposed = scene.proposed(0);
+        [0, 1, 2].map(|lane| proposed.iter().filter(|it| it.lane.0 == lane).count())
+    };
+    assert_eq!(counts(&mut scene), [2, 1, 3]);
+    assert_eq!(counts(&mut scene), [1, 2, 3], "the lanes take turns");
+    scene.budget_bytes = 0;
+    assert_eq!(counts(&mut scene), [1, 1, 3]);
+}
