@@ -10,14 +10,20 @@ import sys
 import time
 import tomllib
 from collections import defaultdict
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
+from record import with_times
 from schedule import Check, Schedule, select
 
 # Where a test runner or a compiler begins to say what is wrong.
 COMPLAINT = re.compile(r"panicked at|^error\b|^E  |^FAILED|^Traceback|^\s*✖ ")
 COMPLAINT_LINES, MOST_COMPLAINT_LINES, LAST_LINES, LINE_WIDTH = 5, 25, 15, 400
+# Where nextest, pytest, Node or a script of ours says that one test has failed.
+FAILED_TEST = re.compile(
+    r"^ *(FAIL|TIMEOUT|SIG[A-Z]+|ABORT) \[|^\S+::.* (FAILED|ERROR)\b|^FAILED\b|^\s*(✖|not ok) "
+)
+POLL_SECONDS = 0.1
 BACKTRACE = re.compile(
     r"^ *stack backtrace:\n(?: +(?:\d+: |at ).*\n)*(?: *note: Some details .*\n)?", re.MULTILINE
 )
@@ -34,7 +40,25 @@ class Run:
     began: float
     seconds: float = 0
     cpu_seconds: float = 0
-    passed: bool = False
+    passed: bool | None = None
+    read_bytes: int = 0
+    failed_tests: set[str] = field(default_factory=set)
+
+    @property
+    def result(self) -> str:
+        return {None: "running", True: "passed", False: "FAILED"}[self.passed]
+
+    def newly_failed_tests(self) -> list[str]:
+        """Of the whole lines that its log has gained. A summary that repeats one is left out."""
+        with self.log.open("rb") as log:
+            log.seek(self.read_bytes)
+            gained = log.read()
+        gained = gained[: gained.rfind(b"\n") + 1]
+        self.read_bytes += len(gained)
+        lines = filter(FAILED_TEST.search, gained.decode(errors="replace").splitlines())
+        new = [it for it in dict.fromkeys(map(str.strip, lines)) if it not in self.failed_tests]
+        self.failed_tests.update(new)
+        return new
 
     def output(self) -> str:
         """Its log without Rust's backtraces, which would bury the messages."""
@@ -120,9 +144,20 @@ class Runner:
             self.start()
             if not self.running:
                 break
-            pid, status, usage = os.wait4(-1, 0)
-            self.end(self.running.pop(pid), status, usage)
+            self.save_times()
+            self.wait_for_one()
         self.not_run += self.schedule.waiting
+
+    def wait_for_one(self) -> None:
+        """Until a check ends, it reports each test that fails."""
+        while True:
+            pid, status, usage = os.wait4(-1, os.WNOHANG)
+            for run in self.running.values():
+                for line in run.newly_failed_tests():
+                    self.say(f"{run.check.name}: {line[:LINE_WIDTH]} (see {run.log})")
+            if pid:
+                return self.end(self.running.pop(pid), status, usage)
+            time.sleep(POLL_SECONDS)
 
     def start(self) -> None:
         starting = self.schedule.start()
@@ -146,7 +181,7 @@ class Runner:
         self.not_run += self.schedule.end(run.check, run.passed)
         if not run.passed:
             print(run.output())
-        self.say(f"{run.check.name} {'passed' if run.passed else 'FAILED'} in {run.seconds:.0f} s")
+        self.say(f"{run.check.name} {run.result} in {run.seconds:.0f} s")
 
     def stop(self) -> None:
         for pid in self.running:
@@ -158,22 +193,24 @@ class Runner:
         print(f"[{time.monotonic() - self.began:4.0f} s] {text}", flush=True)
 
     def times(self) -> str:
-        rows = [f"{'check':<22}{'result':<9}{'start':>6}{'seconds':>9}{'CPU seconds':>13}  cores"]
+        rows = [f"{'check':<24}{'result':<9}{'start':>6}{'seconds':>9}{'CPU seconds':>13}  cores"]
         for run in self.runs:
             rows.append(
-                f"{run.check.name:<22}{'passed' if run.passed else 'FAILED':<9}"
+                f"{run.check.name:<24}{run.result:<9}"
                 f"{run.began - self.began:6.0f}{run.seconds:9.0f}{run.cpu_seconds:13.0f}  "
                 + (spans(run.cores) if run.check.has_deadlines else "shared")
             )
-        rows += [f"{it.name:<22}NOT RUN, as it needs {' '.join(it.needs)}" for it in self.not_run]
+        rows += [f"{it.name:<24}NOT RUN, as it needs {' '.join(it.needs)}" for it in self.not_run]
         rows.append(f"{time.monotonic() - self.began:.0f} s in all. The logs are in {self.logs}.")
         return "\n".join(rows)
 
+    def save_times(self) -> None:
+        (self.logs / "times.txt").write_text(self.times() + "\n")
+
     def report(self) -> bool:
         """Prints the times, then why each check failed, then the counts. True if all passed."""
-        times = self.times()
-        (self.logs / "times.txt").write_text(times + "\n")
-        print(f"\n{times}")
+        self.save_times()
+        print(f"\n{self.times()}")
         failed = [it for it in self.runs if not it.passed]
         for run in failed:
             print(f"\n=== {run.check.name} FAILED\n{excerpt(run.output())}")
@@ -185,13 +222,21 @@ class Runner:
 def main() -> None:
     parser = argparse.ArgumentParser(prog="./test.sh", description=__doc__)
     parser.add_argument("check", nargs="*", help="run only these, and what they need")
-    names = parser.parse_args().check
+    parser.add_argument(
+        "--record-times",
+        type=Path,
+        metavar="TIMES",
+        help="run nothing, but copy the times of a whole run into checks.toml, from its times.txt",
+    )
+    args, settings, logs = parser.parse_args(), Path("checks.toml"), Path("target/checks")
     try:
-        tables = tomllib.loads(Path("checks.toml").read_text())
-        checks = select([Check(name, **table) for name, table in tables.items()], names)
-    except (TypeError, ValueError) as error:
+        if args.record_times:
+            settings.write_text(with_times(settings.read_text(), args.record_times.read_text()))
+            return
+        tables = tomllib.loads(settings.read_text())
+        checks = select([Check(name, **table) for name, table in tables.items()], args.check)
+    except (OSError, TypeError, ValueError) as error:
         parser.error(f"checks.toml: {error}")
-    logs = Path("target/checks")
     logs.mkdir(parents=True, exist_ok=True)
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     runner = Runner(checks, logs)

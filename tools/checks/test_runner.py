@@ -8,6 +8,7 @@ import tomllib
 import unittest
 from pathlib import Path
 
+from record import with_times
 from schedule import Check, Schedule, select
 
 HERE = Path(__file__).resolve().parent
@@ -49,6 +50,15 @@ class Scheduling(unittest.TestCase):
         self.assertRaisesRegex(ValueError, "must have `cores`", Check, "it", "timed", 1, "true")
 
 
+class Recording(unittest.TestCase):
+    def test_only_the_times_of_checks_that_passed_change(self) -> None:
+        settings = (HERE / "../../checks.toml").read_text()
+        times = "lint  passed  1  4321  9  shared\naudit-lint  FAILED  1  2  3  shared\n"
+        expected = TABLES | {"lint": TABLES["lint"] | {"seconds": 4321}}
+        self.assertEqual(tomllib.loads(with_times(settings, times)), expected)
+        self.assertRaisesRegex(ValueError, "no table of times", with_times, settings, settings)
+
+
 class Running(unittest.TestCase):
     def run_checks(self, checks: str) -> tuple[int, list[str]]:
         with tempfile.TemporaryDirectory() as folder:
@@ -82,6 +92,27 @@ class Running(unittest.TestCase):
         self.assertEqual((status, lines[-1]), (1, "1 passed, 3 failed"))
         self.assertIn("the reason", lines[-30:])
         self.assertNotIn("after", lines)
+
+    def test_a_failed_test_is_reported_once_and_while_its_check_still_runs(self) -> None:
+        with tempfile.TemporaryDirectory() as folder:
+            Path(folder, "checks.toml").write_text("""
+                [tests]
+                kind = "compute"
+                seconds = 1
+                run = '''
+                    echo '  PASS [ 1s] first'; echo '  FAIL [ 1s] second'
+                    timeout 60 bash -c 'until [[ -e seen ]]; do sleep 0.01; done'
+                    echo '  FAIL [ 1s] second'
+                '''
+            """)
+            command = [sys.executable, str(HERE / "run.py")]
+            with subprocess.Popen(command, cwd=folder, stdout=subprocess.PIPE, text=True) as runner:
+                assert runner.stdout
+                first = next(it for it in runner.stdout if "tests:" in it)
+                self.assertIn("FAIL [ 1s] second", first)
+                self.assertIn("running", Path(folder, "target/checks/times.txt").read_text())
+                Path(folder, "seen").touch()
+                self.assertNotIn("second", runner.stdout.read().replace("seconds", ""))
 
     def test_a_backtrace_does_not_push_a_long_message_out_of_the_last_lines(self) -> None:
         _, lines = self.run_checks("""

@@ -182,7 +182,7 @@ async fn a_heavy_client_does_not_starve_a_light_one() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn a_flood_of_bad_signatures_at_every_member_gets_no_position_and_stops_nobody() {
-    let stage = Stage::start(committee_of(4)).await;
+    let stage = Stage::start_with_cores(committee_of(4)).await;
     let genuine = pool(&stage, 20_000).await;
     // Another transaction's signature, which takes the whole check to find wrong.
     let forge = |pair: &[Transaction]| {
@@ -209,7 +209,7 @@ async fn a_flood_of_bad_signatures_at_every_member_gets_no_position_and_stops_no
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn clients_that_read_nothing_hold_up_nobody() {
-    let stage = Stage::start(committee_of(4)).await;
+    let stage = Stage::start_with_cores(committee_of(4)).await;
     let connect = || larkspur_api::member_client(&stage.cluster.committee().file().members[0].url);
     let (mut feeds, mut streams) = (Vec::new(), Vec::new());
     for _ in 0..32 {
@@ -247,7 +247,7 @@ async fn connect_from_elsewhere(to: SocketAddr) -> TcpStream {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn idle_connections_keep_out_neither_clients_nor_peers() {
     let settings = vec!["limits.max_connections=512".parse().unwrap()];
-    let mut stage = Stage::start(Options { settings, ..committee_of(4) }).await;
+    let mut stage = Stage::start_with_cores(Options { settings, ..committee_of(4) }).await;
     // All the others dial this one.
     let (member, mut idle) = (MemberId(3), Vec::new());
     let config = stage.config(member);
@@ -282,7 +282,7 @@ async fn connections_cannot_take_the_descriptors_that_the_disk_needs() {
     let write = ["-c", r#"printf %s "$0" > "$1" && chmod +x "$1""#, &text];
     assert!(std::process::Command::new("sh").args(write).arg(&script).status().unwrap().success());
     let options = Options { other_binaries: [(member, script)].into(), ..committee_of(4) };
-    let mut stage = Stage::start(options).await;
+    let mut stage = Stage::start_with_cores(options).await;
     let (config, mut idle) = (stage.config(member), VecDeque::new());
     let crowding = tokio::spawn(async move {
         for address in [config.api_listen, config.peer_listen].into_iter().cycle() {

@@ -4,7 +4,7 @@ use std::{fs, path::Path};
 
 use serde_json::{Value, json};
 
-use crate::stage::{SHORT_TERMS, larkspur, seats};
+use crate::stage::{SHORT_TERMS, cores, larkspur};
 
 /// Every action. `{lost}` is f members, which alone lose their disks; `{half}` leaves no quorum.
 const EVERY_ACTION: &str = "\
@@ -42,7 +42,7 @@ fn every_kind_of_row() -> String {
 /// No member exits or is stuck, and every promise holds except latency (P3), which a busy machine
 /// may break.
 async fn bench(dir: &Path, members: usize, arguments: &str) -> Value {
-    let _seats = seats(members).await;
+    let _seats = cores(members).await;
     let arguments = format!("bench --members {members} --round-seconds 1 {arguments}");
     let (exit, mut lines) = larkspur(dir, &arguments).await;
     assert_eq!(exit, 0, "{lines:?}");

@@ -40,8 +40,18 @@ pub struct Seats {
     _locked: Vec<File>,
 }
 
-/// Waits for room to run this many members, so that about one member runs for each core.
-/// `usize::MAX` is for a test that must run alone.
+/// How many nearly idle members share a core. `tools/rust-tests` sets it.
+fn seats_per_core() -> usize {
+    std::env::var("MEMBERS_PER_CORE").map_or(1, |it| it.parse::<NonZero<usize>>().unwrap().get())
+}
+
+/// Waits for a core for each of this many members, as a test needs that plays or judges a load.
+pub async fn cores(members: usize) -> Seats {
+    seats(members * seats_per_core()).await
+}
+
+/// Waits for room to run this many members that mostly wait. `usize::MAX` is for a test that must
+/// run alone.
 pub async fn seats(members: usize) -> Seats {
     // Checks that run side by side have their own cores, and so their own seats.
     let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
@@ -58,8 +68,8 @@ pub async fn seats(members: usize) -> Seats {
             None => sleep(POLL).await,
         }
     };
-    let (all, mut locked) =
-        (std::thread::available_parallelism().map_or(1, NonZero::get), Vec::new());
+    let all = std::thread::available_parallelism().map_or(1, NonZero::get) * seats_per_core();
+    let mut locked = Vec::new();
     loop {
         let missing = members.min(all) - locked.len();
         locked.extend((0..all).filter_map(|seat| try_lock(&seat.to_string())).take(missing));
@@ -122,6 +132,11 @@ pub struct Stage {
 impl Stage {
     pub async fn start(options: Options) -> Self {
         Self::seated(seats(options.members.into()).await, options).await
+    }
+
+    /// For a test that plays or judges a load.
+    pub async fn start_with_cores(options: Options) -> Self {
+        Self::seated(cores(options.members.into()).await, options).await
     }
 
     /// While no other test runs.

@@ -108,7 +108,7 @@ async fn force(channel: &Channel, transaction: &Transaction) -> Result<(), Code>
 /// kernel's use of huge pages, so the virtual size is checked too.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn memory_follows_the_bytes_received_and_not_the_length_claimed() {
-    let stage = Stage::start(committee_of(4)).await;
+    let stage = Stage::start_with_cores(committee_of(4)).await;
     for (process, url, path, claimed) in [
         ("member-0/", member_url(&stage), SUBMIT, 1u32 << 20),
         ("\0ledger\0", ledger_url(&stage), FORCE, 17 << 20),
@@ -129,7 +129,7 @@ async fn memory_follows_the_bytes_received_and_not_the_length_claimed() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn sixteen_addresses_with_idle_calls_stop_neither_settlement_nor_forcing() {
-    let stage = Stage::start(committee_of(4)).await;
+    let stage = Stage::start_with_cores(committee_of(4)).await;
     let url = ledger_url(&stage);
     for (path, calls) in [(POST, 48), (FORCE, 1_024)] {
         let hold = |stranger| hold_calls(&url, stranger, path, calls, &[]);
@@ -148,7 +148,9 @@ async fn sixteen_addresses_with_idle_calls_stop_neither_settlement_nor_forcing()
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn addresses_that_take_all_they_can_of_the_inbox_leave_room_for_a_newcomer() {
     // No round closes during the test.
-    let stage = Stage::start(Options { round: Duration::from_secs(600), ..committee_of(4) }).await;
+    let stage =
+        Stage::start_with_cores(Options { round: Duration::from_secs(600), ..committee_of(4) })
+            .await;
     let url = ledger_url(&stage);
     for stranger in 0..16 {
         let channel = connect(&url, stranger);
@@ -167,7 +169,7 @@ async fn addresses_that_take_all_they_can_of_the_inbox_leave_room_for_a_newcomer
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn addresses_that_take_every_feed_make_way_for_a_newcomer() {
-    let stage = Stage::start(committee_of(4)).await;
+    let stage = Stage::start_with_cores(committee_of(4)).await;
     let (member, ledger) = (member_url(&stage), ledger_url(&stage));
     for url in [&member, &ledger] {
         let open = async |channel: Channel| {
@@ -196,7 +198,7 @@ async fn addresses_that_take_every_feed_make_way_for_a_newcomer() {
 
 #[tokio::test]
 async fn a_member_and_the_ledger_answer_a_grpc_health_probe() {
-    let stage = Stage::start(committee_of(4)).await;
+    let stage = Stage::start_with_cores(committee_of(4)).await;
     for url in [member_url(&stage), ledger_url(&stage)] {
         until("it says SERVING", async || {
             let mut client = HealthClient::new(connect(&url, 0));
@@ -210,7 +212,7 @@ async fn a_member_and_the_ledger_answer_a_grpc_health_probe() {
 /// Fair shares cannot help here, as there are as many addresses as feeds.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_member_follows_the_ledger_while_the_public_holds_every_feed_of_rounds() {
-    let (mut stage, member) = (Stage::start(committee_of(4)).await, MemberId(1));
+    let (mut stage, member) = (Stage::start_with_cores(committee_of(4)).await, MemberId(1));
     let url = ledger_url(&stage);
     stage.hit(Action::Kill, member).await;
     let open = async |stranger| {
@@ -235,7 +237,7 @@ async fn a_member_follows_the_ledger_while_the_public_holds_every_feed_of_rounds
 /// The HTTP/2 library warns of each answer to a PING that it never sent.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_stranger_cannot_fill_the_log() {
-    let stage = Stage::start(committee_of(4)).await;
+    let stage = Stage::start_with_cores(committee_of(4)).await;
     let url = member_url(&stage);
     let mut socket = TcpStream::connect(url.trim_start_matches("http://")).await.unwrap();
     let start = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0";

@@ -16,7 +16,7 @@ use self::{
     attacks::Flood,
     network::{Network, STATED_MEMORY_MIB, Server},
 };
-use crate::stage::{BINARY, seats, within};
+use crate::stage::{BINARY, cores, within};
 
 /// A light client can be done before an attack has built up.
 const LEAST_ATTACK: Duration = Duration::from_millis(500);
@@ -46,7 +46,7 @@ fn endpoints(route: &str) -> Vec<String> {
 }
 
 async fn attack_every_endpoint(server: Server) {
-    let _seats = seats(10).await;
+    let _seats = cores(10).await;
     let network = Network::start(Path::new(BINARY)).await;
     let attacks = attacks::against(server, &network);
     let served = BTreeSet::from_iter(network.routes(server).iter().flat_map(|it| endpoints(it)));
