@@ -288,6 +288,7 @@ These twenty decisions still shape the design. The sections after this one list 
 - [1100](1100-races-in-the-tests-on-ethereum.md) Races in the tests on Ethereum. A member found a lie too soon for its test, and anvil shows two states for one block.
 - [1110](1110-margins-of-the-tests-with-real-processes.md) Margins of the tests with real processes. An idle committee on a busy machine passed its limit on messages.
 - [693](693-script-the-vote-before-its-sync.md) A scripted power loss at a handover finds a vote that leaves before its sync. Campaigns seldom did.
+- [2541](2541-two-members-to-a-core.md) Two idle members share a core in the tests, and the schedule follows measured times.
 
 ## The repository
 
@@ -296,6 +297,7 @@ These twenty decisions still shape the design. The sections after this one list 
 - [120](120-split-the-core-by-who-owns-which-state.md) The protocol is split into `chain`, `safety` and `protocol`, by who owns which state.
 - [1070](1070-packages-from-one-repository.md) The SDKs install from packages and git URLs, for which npm needs a manifest at the root.
 - [1071](1071-three-pages-for-the-protocol.md) The protocol's rules are divided by what a mistake costs: safety, recovery and timing.
+- [2540](2540-split-the-command-line.md) The command line is two libraries and an empty binary, so an edit to the protocol compiles a third less.
 
 ## Bugs
 
