@@ -21,6 +21,7 @@ pub struct Pace {
     /// When the last step asked for the next.
     wake_ms: u64,
     mean_late_us: u64,
+    is_busy: bool,
     /// What it tells the others, and since when.
     reported: (u8, u64),
     /// The lateness that f+1 members report, so at least one honest one.
@@ -33,6 +34,7 @@ impl Pace {
             prompt_us: prompt_ms.saturating_mul(1_000),
             wake_ms: u64::MAX,
             mean_late_us: 0,
+            is_busy: false,
             reported: (0, 0),
             common_late_us: 0,
         }
@@ -48,13 +50,22 @@ impl Pace {
             let late_us = late_ms.min(MAX_LATE_MS) * 1_000;
             self.mean_late_us = (self.mean_late_us * (MEMORY - 1) + late_us) / MEMORY;
         }
-        let late_ms = if self.is_short_of_cpu() { self.mean_late_us.div_ceil(1_000) } else { 0 };
+        let late_ms = if self.is_busy && self.is_short_of_cpu() {
+            self.mean_late_us.div_ceil(1_000)
+        } else {
+            0
+        };
         if late_ms != u64::from(self.reported.0) && self.reported.1 + REPORT_MS <= now_ms {
             self.reported = (late_ms as u8, now_ms);
         }
     }
 
-    /// Its mean lateness, for the others. It is 0 unless the member is short of CPU.
+    /// Without bundles nobody waits for a late member, and an idle committee should stay quiet.
+    pub fn set_busy(&mut self, is_busy: bool) {
+        self.is_busy = is_busy;
+    }
+
+    /// Its mean lateness, for the others. It is 0 unless the member is busy and short of CPU.
     pub fn reported_late_ms(&self) -> u8 {
         self.reported.0
     }
@@ -70,7 +81,7 @@ impl Pace {
 
     /// Whether it is so much shorter of CPU than most members that it should not lead.
     pub fn is_straggling(&self) -> bool {
-        self.mean_late_us > self.prompt_us.max(2 * self.common_late_us)
+        self.is_busy && self.mean_late_us > self.prompt_us.max(2 * self.common_late_us)
     }
 
     /// The interval for work that others wait for. It grows only if f+1 members are as late as this one.
@@ -111,12 +122,25 @@ mod tests {
     }
 
     #[test]
+    fn only_a_busy_member_reports_its_lateness_or_straggles() {
+        for (is_busy, expected) in [(false, (0, false)), (true, (9, true))] {
+            let pace = &mut Pace::new(2);
+            pace.set_busy(is_busy);
+            wake(pace, 300, 9);
+            pace.expect_step_at(u64::MAX);
+            pace.note_step(REPORT_MS);
+            assert_eq!((pace.reported_late_ms(), pace.is_straggling()), expected);
+        }
+    }
+
+    #[test]
     fn a_member_that_alone_is_late_keeps_its_intervals_and_straggles() {
         // The lateness of f+1 members, then the interval, the wait and whether it straggles.
         for (common_ms, expected) in
             [(0, (20, 100, true)), (3, (60, 100, true)), (5, (100, 100, false))]
         {
             let pace = &mut Pace::new(2);
+            pace.set_busy(true);
             pace.set_common_late_ms(common_ms);
             assert_eq!((wake(pace, 300, 9), pace.extend(20), pace.is_straggling()), expected);
         }

@@ -6,17 +6,21 @@
 
 use larkspur_proof::Committee;
 
-use crate::clock::Clock;
+use crate::{Tuning, clock::Clock};
 
-/// What a leader is allowed beyond its block interval and its message's delay. It covers the waits
-/// for a step and for a batch of signatures (Q2, Q3), and acknowledgements that reach the leader late.
-pub const SLACK_MS: u64 = 20;
 /// A leader is slow once it has been late for this long in all.
 const TOLERATED_MS: u64 = 30;
 /// It is forgiven 1 ms of that for each this many in which it is not late.
 const FORGIVING_MS: u64 = 8;
 /// No step counts for more than this, as a long wait for a step is the fault of this member's machine.
 const SAMPLE_MS: u64 = 10;
+
+/// What a leader is allowed beyond its block interval and its message's delay. It covers the waits
+/// for a step and for a batch of signatures (Q2, Q3), and acknowledgements that reach the leader late.
+/// Where operators have raised `timeout_ms` for machines that stall, it grows too.
+pub fn proposal_slack_ms(tuning: &Tuning) -> u64 {
+    tuning.timeout_ms.max(Tuning::default().timeout_ms) / 25
+}
 
 /// What a member can tell of how soon the leader proposes.
 #[derive(Clone, Copy, Debug, Default)]
