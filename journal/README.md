@@ -70,6 +70,8 @@ These twenty decisions still shape the design. The sections after this one list 
 - [700](700-vote-without-the-payload.md) Not built yet: voting and signing without payloads. The model showed that acknowledgements need a lease, that reports must be relayed, and that lanes need no chains.
 - [800](800-derive-from-manifests.md) A bundle is named by its manifest, and deriving is a third faster. The bundle's version decides the batch's, so the release's blocks keep their headers.
 - [820](820-a-replica-enters-an-epoch-from-any-disk.md) An epoch ends with an empty batch, and a replica enters the next from any disk. The variants that fork or stall.
+- [2421](2421-a-slow-leader-hands-over.md) A slow leader hands over, by its own measure or when f+1 members ask. One late member no longer stretches any interval.
+- [2422](2422-each-lane-has-its-own-advance.md) Each lane has its own limit on optimistic proposals, so attackers cannot use up the others'. One heavy lane pays 14 ms.
 
 ## Storage and recovery
 
@@ -201,6 +203,7 @@ These twenty decisions still shape the design. The sections after this one list 
 - [715](715-an-operator-tried-names-signals-and-twins.md) A test from the guides: name servers are asked in order, and what else held or did not.
 - [840](840-one-process-for-every-epoch.md) One process goes through every epoch, with links that belong to one, and stands by when it has no seat.
 - [841](841-operators-sign-with-their-own-command.md) An operator's command signs a plan, and never the admin port. Keys can come from any command.
+- [2423](2423-naming-slow-members.md) Status, metrics and alerts name a slow member by comparison with the others, and only if more than f say so.
 
 ## Performance
 
@@ -289,6 +292,7 @@ These twenty decisions still shape the design. The sections after this one list 
 - [1110](1110-margins-of-the-tests-with-real-processes.md) Margins of the tests with real processes. An idle committee on a busy machine passed its limit on messages.
 - [693](693-script-the-vote-before-its-sync.md) A scripted power loss at a handover finds a vote that leaves before its sync. Campaigns seldom did.
 - [2541](2541-two-members-to-a-core.md) Two idle members share a core in the tests, and the schedule follows measured times.
+- [2420](2420-the-simulator-gets-machines-that-stall.md) The simulator gets stalls, jitter, a sick member and costs for messages, and reproduces the collapse that real machines showed.
 
 ## The repository
 

@@ -304,7 +304,9 @@ impl Host {
             }
             Message::Bundle(bundle) => {
                 let is_new = process.incarnations.insert(bundle.name().cursor.incarnation);
-                coverage.note_if(is_new && process.incarnations.len() > 1, Path::LaneReopened);
+                // A probe (T10) opens an incarnation too, but is empty.
+                let resends = is_new && bundle.load().transactions > 0;
+                coverage.note_if(resends && process.incarnations.len() > 1, Path::LaneReopened);
             }
             Message::Blocks(..) => coverage.note(Path::FetchedBlock),
             Message::Acknowledgements(it) => {
