@@ -180,6 +180,7 @@ These twenty decisions still shape the design. The sections after this one list 
 - [612](612-pending-was-said-of-new-transactions.md) The SDKs said `pending` of transactions that no member had taken.
 - [2500](2500-a-wallet-with-no-files.md) Every attempt is a pure function of an order, so a wallet stores nothing, and no copy of one can pay twice.
 - [2501](2501-exporting-an-old-wallet.md) A command reads old wallets, and calls no key unpaid in a directory that may be a copy.
+- [2503](2503-the-ledger-gets-a-head-start.md) A new client gives the ledger a second to say that its pinned committee has retired.
 - [2502](2502-five-thousand-orders-a-second.md) One process pays over 5,000 orders a second in Python and in TypeScript.
 
 ## Followers, applications and operators

@@ -19,7 +19,10 @@ use larkspur_api::{
     v1::{self, epochs_client::EpochsClient},
 };
 use larkspur_proof::{ClosingProof, Committee, Committees, Digest};
-use tokio::{sync::Mutex, time::Instant};
+use tokio::{
+    sync::Mutex,
+    time::{Instant, timeout_at},
+};
 use tokio_util::task::AbortOnDropHandle;
 
 use self::schedule::Schedule;
@@ -30,6 +33,8 @@ use crate::{
 
 /// For one page of closing proofs.
 const TIMEOUT: Duration = Duration::from_secs(3);
+/// How long a new client waits for the ledger's closing proofs, before it relies on its pinned members.
+const HEAD_START: Duration = Duration::from_secs(1);
 /// Between two searches for a ledger that does not answer.
 const SEARCH_PAUSE: Duration = Duration::from_secs(10);
 /// How long a merchant's check goes by the ledger's answer, and by the lack of one.
@@ -40,6 +45,7 @@ const UNANSWERED_FOR: Duration = Duration::from_secs(60);
 #[derive(Default)]
 pub(crate) struct LedgerWatch {
     task: OnceLock<AbortOnDropHandle<()>>,
+    head_start_ends: OnceLock<Instant>,
     schedule: Schedule,
     /// When the members were last asked where the ledger is. It is locked while they are.
     searched: Mutex<Option<Instant>>,
@@ -130,6 +136,16 @@ impl Network {
     /// Waits until the ledger has answered once, or has failed to.
     pub async fn first_asking(&self) {
         self.ledger_watch.schedule.first_asking().await;
+    }
+
+    /// The pinned members may have retired, and their keys leaked. So nothing is asked of them until the
+    /// ledger has first answered or failed, or a second has passed: a silent one must stop no payment.
+    pub async fn give_the_ledger_a_head_start(self: &Arc<Self>) {
+        self.watch_ledger();
+        let ends = self.ledger_watch.head_start_ends.get_or_init(|| Instant::now() + HEAD_START);
+        if Instant::now() < *ends {
+            _ = timeout_at(*ends, self.first_asking()).await;
+        }
     }
 
     /// Fails once two closing proofs for one epoch have stopped this client.

@@ -110,7 +110,7 @@ impl Client {
     /// `None` means that more than f members, and so an honest one, know of none, and that no
     /// other produced one. It proves nothing: the transaction may yet be certified.
     pub async fn lookup(&self, key: Key) -> Result<Option<Preconfirmation>, Error> {
-        self.network.watch_ledger();
+        self.network.give_the_ledger_a_head_start().await;
         loop {
             let roster = self.network.roster();
             let found = self.lookup_among(&roster, key).await;

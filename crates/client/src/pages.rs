@@ -92,6 +92,7 @@ impl Pages {
     /// called again, and cancelling it loses nothing.
     pub async fn next(&mut self) -> Result<Option<Page>, Error> {
         let Some(query) = self.rest.clone() else { return Ok(None) };
+        self.client.network.give_the_ledger_a_head_start().await;
         let followers = self.client.network.options.follower_urls.len();
         let why = "only followers have an index of senders: name one in `follower_urls`";
         let mut failure = Error::from(Refusal::new(Code::UnknownPath, why));

@@ -4,6 +4,7 @@ import asyncio
 import hmac
 import json
 import socket
+import time
 from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import AsyncExitStack, aclosing, suppress
 from dataclasses import dataclass
@@ -37,6 +38,7 @@ from larkspur import (
     _catch_up,
 )
 from larkspur._crypto import SIG, tagged_hash
+from larkspur._rpc import Server
 from larkspur.v1 import epochs_pb2, ledger_pb2
 
 # By epoch, the seeds of the members that certify.
@@ -159,6 +161,31 @@ async def test_the_ledger_leads_to_the_newest_members(network: Start) -> None:
         client = Client(world.pinned)
         assert await ask(client, world.proof.id) == world.proof
         await client.__aexit__()
+
+
+@pytest.mark.parametrize("call", ["send", "send_all", "stream", "lookup", "follow"])
+@pytest.mark.parametrize("ledger_s", [0.3, 1000])
+async def test_no_member_is_used_before_the_ledger_has_had_a_second(
+    network: Start, call: str, ledger_s: float, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def slowly(*arguments: Any, real: Any = Server.call_once) -> Any:
+        await asyncio.sleep(ledger_s)
+        return await real(*arguments)
+
+    monkeypatch.setattr(Server, "call_once", slowly)
+    world, urls = await network(2, 2)
+    transaction, began = world.proof.transaction, time.monotonic()
+    async with AsyncExitStack() as stack, asyncio.timeout(60):
+        stack.push_async_exit(client := Client(world.pinned, only(urls[3])))
+        feed = await stack.enter_async_context(aclosing(client.follow(1)))
+        assert await {
+            "send": lambda: client.send(transaction),
+            "send_all": lambda: client.send_all([transaction]),
+            "stream": lambda: client.stream(SenderKey.generate()).send(transaction),
+            "lookup": lambda: client.lookup(transaction.id),
+            "follow": lambda: anext(feed),
+        }[call]()
+        assert client._catch_up.has_asked_ledger.is_set() or time.monotonic() - began >= 0.99
 
 
 async def test_a_member_that_confirms_in_a_new_epoch_supplies_the_proofs(network: Start) -> None:

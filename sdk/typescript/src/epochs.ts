@@ -8,11 +8,14 @@ import { type Committees, decodeClosingProofs } from "./proof/epochs.js";
 import { ensure } from "./proof/error.js";
 import { findEvidence } from "./proof/evidence.js";
 import { Refusal } from "./refusal.js";
+import { within } from "./time.js";
 import { Verifier } from "./verifier.js";
 import { ForkError } from "./violation.js";
 
 /** For one page of closing proofs. */
 const TIMEOUT_MS = 3_000;
+/** How long a new client waits for the ledger's closing proofs, before it relies on its pinned members. */
+const HEAD_START_MS = 1_000;
 const ASK_LEDGER_EVERY_MS = 3_600_000;
 /** While the ledger does not answer, or the members do not. */
 const ASK_AGAIN_AFTER_MS = 10_000;
@@ -37,6 +40,11 @@ export class Epochs {
   readonly #ledgers = new Map<string, Schedule>();
   #suspicionDueMs = 0;
   #isWatching = false;
+  /**
+   * The pinned members may have retired, and their keys leaked. So no certificate is accepted until the
+   * ledger has first answered or failed, or a second has passed: a silent one must stop no payment.
+   */
+  #headStart: Promise<void> | undefined;
   #refreshing = Promise.resolve();
   #refreshDueMs = 0;
 
@@ -59,7 +67,10 @@ export class Epochs {
 
   /** For what comes from `url`, which is asked for closing proofs when they are needed. */
   verifierOf(url: string): Verifier {
-    return this.verifier.catchingUp(() => this.catchUp(url));
+    return this.verifier.catchingUp(
+      () => this.catchUp(url),
+      () => this.#headStart,
+    );
   }
 
   /** Throws once two closing proofs for one epoch have stopped the verifier. */
@@ -118,7 +129,8 @@ export class Epochs {
   watchLedger(): void {
     if (this.#isWatching) return;
     this.#isWatching = true;
-    this.#askLedgerIfDue();
+    const asking = within(HEAD_START_MS, Promise.all(this.#askLedgerIfDue()));
+    this.#headStart = asking.then(() => (this.#headStart = undefined));
     Epochs.#poll(new WeakRef(this));
   }
 
@@ -141,13 +153,15 @@ export class Epochs {
     for (const url of memberUrls) void this.catchUp(url);
   }
 
-  #askLedgerIfDue(): void {
+  #askLedgerIfDue(): Promise<void>[] {
+    const calls = [];
     for (const url of this.#ledgerUrls()) {
       const agreed = this.committees.pinned.epoch;
       const ledger = this.#ledgers.get(url) ?? { agreed, dueMs: 0, backoffMs: 0, isAsked: false };
       this.#ledgers.set(url, ledger);
-      if (!ledger.isAsked && Date.now() >= ledger.dueMs) void this.#askLedger(url, ledger);
+      if (!ledger.isAsked && Date.now() >= ledger.dueMs) calls.push(this.#askLedger(url, ledger));
     }
+    return calls;
   }
 
   async #askLedger(url: string, ledger: Schedule): Promise<void> {

@@ -34,6 +34,9 @@ export class Verifier {
   /** Fetches closing proofs, if it is an online client's. */
   #catchUp: (() => Promise<void>) | undefined;
 
+  /** Gives what a certificate must wait for, if anything. */
+  #headStart: (() => Promise<void> | undefined) | undefined;
+
   /** What it trusts. Have that `learn` closing proofs, and this verifies the later epochs too. */
   readonly committees: Committees;
 
@@ -48,9 +51,10 @@ export class Verifier {
   }
 
   /** @internal The same, except that it runs `catchUp` at an epoch that it does not know. */
-  catchingUp(catchUp: () => Promise<void>): Verifier {
+  catchingUp(catchUp: () => Promise<void>, headStart: () => Promise<void> | undefined): Verifier {
     const verifier = new Verifier(this.committees);
     [verifier.#certificates, verifier.#catchUp] = [this.#certificates, catchUp];
+    verifier.#headStart = headStart;
     return verifier;
   }
 
@@ -117,6 +121,8 @@ export class Verifier {
 
   /** Resolves to the committee that certified it. */
   async #checkCertified({ header, bytes }: ConfirmedHeader): Promise<Committee> {
+    const headStart = this.#headStart?.();
+    if (headStart) await headStart;
     if (header.epoch > this.committee.epoch) await this.#catchUp?.();
     const committee = this.committees.of(header);
     const key = toHex(bytes);

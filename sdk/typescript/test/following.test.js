@@ -116,6 +116,29 @@ for (const name of ["a closing header's child in its epoch", "the same, early"])
   });
 }
 
+for (const ledgerMs of [300, Infinity]) {
+  test(`no certificate is accepted before the ledger has had a second (${ledgerMs} ms)`, async (t) => {
+    const { pinned, proof, urls } = await network(t, { ledger: "old", members: 2 });
+    let answered;
+    const slow = (response) =>
+      setTimeout(() => (answered++, answers({ closing_proofs: "" })(response)), ledgerMs);
+    const [ledgerUrl] = (await serve(t, ledgerMs === Infinity ? freezes : slow)).urls;
+    for (const call of [
+      async (client) => (await client.submit(proof.transaction)).preconfirmation,
+      (client) => client.lookup(proof.id),
+      async (client) => (await client.follow({ fromHeight: 1n }).next()).value,
+    ]) {
+      const [options, beganMs] = [
+        { memberUrls: [urls[3]], ledgerUrl, httpOnly: true },
+        performance.now(),
+      ];
+      answered = 0;
+      assert.ok(await call(new Client(pinned, options)));
+      assert.ok(answered > 0 || performance.now() - beganMs >= 990);
+    }
+  });
+}
+
 test("a member that answers in a new epoch supplies the closing proofs", async (t) => {
   const { pinned, proof, urls } = await network(t, { ledger: "old", members: 2 });
   const client = new Client(pinned, { memberUrls: [urls[3]] });

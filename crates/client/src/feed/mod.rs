@@ -130,6 +130,7 @@ impl Client {
             if extent == Extent::Settled {
                 return Reader::new(client, start, history, extent, senders, sender, round).run().await;
             }
+            client.network.give_the_ledger_a_head_start().await;
             let start = match start {
                 Start::Newest => client.survey_newest().await.map_or(start, Start::Height),
                 _ => start,

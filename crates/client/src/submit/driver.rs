@@ -60,7 +60,16 @@ impl Driver {
         let roster = network.roster();
         let router = Router::new(&roster.committee, &network.options, first_turn, started_at);
         let sessions = router.links.iter().map(|_| None).collect();
-        let task = Task { network, roster, router, sessions, reports, gauges, started_at };
+        let task = Task {
+            network,
+            roster,
+            router,
+            sessions,
+            reports,
+            gauges,
+            started_at,
+            may_send: false,
+        };
         runtime.spawn(task.run(request_queue, report_queue));
         Self { requests, gauges: gauge_reader }
     }
@@ -76,6 +85,8 @@ struct Task {
     reports: mpsc::Sender<Report>,
     gauges: watch::Sender<Gauges>,
     started_at: Instant,
+    /// Whether the ledger's head start is over.
+    may_send: bool,
 }
 
 struct Running {
@@ -93,13 +104,17 @@ impl Task {
         let (mut new_requests, mut new_reports) = (Vec::new(), Vec::new());
         let mut timer = std::pin::pin!(sleep(Duration::ZERO));
         let (mut accepting, mut ticked_at) = (true, self.started_at);
+        // Links connect meanwhile.
+        let network = self.network.clone();
+        let mut head_start = std::pin::pin!(network.give_the_ledger_a_head_start());
         while accepting || self.router.in_flight() > 0 {
             tokio::select! {
-                count = requests.recv_many(&mut new_requests, QUEUE), if accepting => {
+                count = requests.recv_many(&mut new_requests, QUEUE), if accepting && self.may_send => {
                     accepting = count > 0;
                 }
                 _ = reports.recv_many(&mut new_reports, QUEUE) => {}
                 () = &mut timer => {}
+                () = &mut head_start, if !self.may_send => self.may_send = true,
             }
             // No member is judged while its answers lie unread in our own queue.
             new_reports.extend(std::iter::from_fn(|| reports.try_recv().ok()).take(QUEUE));
@@ -146,6 +161,7 @@ impl Task {
             reports: mem::replace(&mut self.reports, reports),
             gauges: watch::Sender::default(),
             started_at: self.started_at,
+            may_send: self.may_send,
         };
         tokio::spawn(old.drain(mem::replace(queue, new_queue)));
     }
@@ -205,7 +221,7 @@ impl Task {
 
     fn publish(&mut self, now: Instant) {
         let measured = !self.router.routed().iter().any(Link::is_untried);
-        let ready = measured || now - self.started_at >= READY_WITHIN;
+        let ready = self.may_send && (measured || now - self.started_at >= READY_WITHIN);
         let gauges = Gauges { ready, in_flight: self.router.in_flight() };
         self.gauges.send_if_modified(|old| mem::replace(old, gauges).ready != ready);
 

@@ -1,6 +1,10 @@
 //! Wrong answers of the SDK. `docs/known-issues.md` describes each.
 
-use std::{future::pending, sync::Arc};
+use std::{
+    future::pending,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use futures::{
     StreamExt,
@@ -12,7 +16,7 @@ use larkspur_api::v1::{
     follower_server::{Follower, FollowerServer},
     member_server::MemberServer,
 };
-use larkspur_client::{Client, Excerpt, Outcome, Senders, Start, Update};
+use larkspur_client::{Client, Excerpt, Key, Outcome, Senders, Start, Update};
 use larkspur_proof::{ClosingProof, Committees, Height, codec::Codec};
 use tokio::net::TcpListener;
 use tonic::{Request, Response, Status, service::Routes};
@@ -108,4 +112,31 @@ async fn known_issue_retired_keys_fool_a_feed_until_the_ledger_has_answered() {
     let update = eventually(client.follow_headers(Start::Height(Height(1))).next()).await;
     eventually(ledger_answers).await;
     assert!(!matches!(update, Ok(Update::Batch(_))), "the feed gave a batch of retired keys");
+}
+
+#[tokio::test]
+async fn retired_keys_fool_no_call_if_the_ledger_answers_within_a_second() {
+    for call in ["submit", "look up", "follow"] {
+        let (stage, client, ledger_answers) = among_retired_members().await;
+        let (forged, began) = (stage.transaction(0), Instant::now());
+        stage.chain.certify(std::slice::from_ref(&forged));
+        let is_fooled = async {
+            match call {
+                "submit" => matches!(client.submit(forged).await, Outcome::Confirmed(_)),
+                "look up" => matches!(client.lookup(Key::Id(*forged.id())).await, Ok(Some(_))),
+                _ => client.follow_headers(Start::Height(Height(1))).next().await.is_ok(),
+            }
+        };
+        // Retired members answer at once, so they have had every chance by then.
+        let answers_late = async {
+            tokio::time::sleep(Duration::from_millis(300)).await;
+            ledger_answers.await;
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        };
+        tokio::select! {
+            // On a starved machine, the ledger may really take a second.
+            is_fooled = is_fooled => assert!(!is_fooled || began.elapsed().as_secs() >= 1, "{call}"),
+            () = eventually(answers_late) => assert_eq!(client.committees().newest().epoch(), 2),
+        }
+    }
 }

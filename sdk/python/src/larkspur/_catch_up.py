@@ -22,6 +22,8 @@ T = TypeVar("T")
 
 # For one page of closing proofs.
 _TIMEOUT_S = 3.0
+# How long a new client waits for the ledger's closing proofs, before it relies on pinned members.
+_HEAD_START_S = 1.0
 _ASK_LEDGER_EVERY_S = 3600.0
 # While the ledger does not answer, or the members do not.
 _ASK_LEDGER_AGAIN_AFTER_S = 10.0
@@ -38,6 +40,7 @@ class CatchUp:
         self._ledgers = ledgers
         self._suspicions: dict[str, asyncio.Event] = {}
         self.has_asked_ledger = asyncio.Event()
+        self._head_start_ends = time.monotonic() + _HEAD_START_S
         self._searching = asyncio.Lock()
         self._search_due = 0.0
         self._refreshing: asyncio.Task[None] | None = None
@@ -49,6 +52,17 @@ class CatchUp:
         for task in tasks:
             task.cancel()
         await asyncio.wait(tasks)
+
+    async def give_the_ledger_a_head_start(self) -> None:
+        """The pinned members may have retired, and their keys leaked.
+
+        So nothing is asked of them until the ledger has first answered or failed, or a second has
+        passed: a silent one must stop no payment.
+        """
+        if (left_s := self._head_start_ends - time.monotonic()) > 0:
+            with suppress(TimeoutError):
+                async with asyncio.timeout(left_s):
+                    await self.has_asked_ledger.wait()
 
     def check_running(self) -> None:
         """Raises once two closing proofs for one epoch have stopped the verifier."""

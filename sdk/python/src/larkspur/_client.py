@@ -257,6 +257,8 @@ class Client:
             await turn
             return
         async with self._first_in_line:
+            # The first submission always comes this way.
+            await self._catch_up.give_the_ledger_a_head_start()
             await self._let_the_loop_run()
             while self._room < count:
                 self._has_room.clear()
@@ -277,6 +279,7 @@ class Client:
         """Wakes callers in groups. One for each turn of the loop would be one for each request."""
         try:
             async with self._first_in_line:
+                await self._catch_up.give_the_ledger_a_head_start()
                 while self._waiting:
                     await self._let_the_loop_run()
                     self._has_room.clear()
@@ -314,6 +317,7 @@ class Client:
         their expiry, and then only `inclusion` finds them. Otherwise it raises `Refusal`.
         """
         expect_key(key)
+        await self._catch_up.give_the_ledger_a_head_start()
         while True:
             # What retired members do not know, their successors may.
             asked = self.committee

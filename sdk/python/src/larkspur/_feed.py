@@ -62,6 +62,7 @@ class Feed(Generic[Item]):
         return Resumable(self._items(), self._newest.spawn)
 
     async def _items(self) -> AsyncGenerator[Item, None]:
+        await self._members.catch_up.give_the_ledger_a_head_start()
         if self._bookmark is not None:
             self._advance(await self._verified(self._bookmark))
         self._height = self._height or await self._newest.survey()

@@ -33,6 +33,7 @@ class Page:
 async def pages(followers: Members, request: FindEntriesRequest) -> AsyncGenerator[Page, None]:
     """Turns to the next follower when one fails, and raises the last refusal if all do."""
     servers, failures = list(followers.servers), 0
+    await followers.catch_up.give_the_ledger_a_head_start()
     while True:
         followers.catch_up.check_running()
         try:
