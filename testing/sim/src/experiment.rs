@@ -61,6 +61,9 @@ pub struct Experiment {
     /// What each KiB of transactions that it receives costs it.
     #[arg(long, default_value_t = Machines::SHARED.kib_us)]
     kib_us: u64,
+    /// Connections start slowly, and their rate grows e-fold in this time while they have a queue.
+    #[arg(long, default_value_t = 0, requires = "mbit")]
+    slow_start_ms: u64,
     /// The members' `block_ms`.
     #[arg(long, default_value_t = Tuning::default().block_ms)]
     block_ms: u64,
@@ -184,7 +187,7 @@ impl Experiment {
 
     fn without_faults(&self) -> Scenario {
         let light = Scenario::continent(self.seed, self.members.into(), 0);
-        let Self { jitter_ms, stall_percent, message_us, kib_us, .. } = *self;
+        let Self { jitter_ms, stall_percent, message_us, kib_us, slow_start_ms, .. } = *self;
         let Self { block_ms, bundle_ms, term_ms, .. } = *self;
         let traffic = Traffic {
             clients: self.rate.div_ceil(self.scale) as usize,
@@ -195,7 +198,7 @@ impl Experiment {
             ..light.traffic
         };
         Scenario {
-            machines: Machines { jitter_ms, stall_percent, message_us, kib_us },
+            machines: Machines { jitter_ms, stall_percent, message_us, kib_us, slow_start_ms },
             tuning: Tuning { block_ms, bundle_ms, term_ms, ..light.tuning },
             bandwidth_mbit: self.mbit,
             signature_us: self.signature_us * self.scale,

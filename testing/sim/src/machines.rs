@@ -15,12 +15,16 @@ pub struct Machines {
     pub message_us: u64,
     /// The time that it spends on each KiB of transactions that it receives.
     pub kib_us: u64,
+    /// With limited bandwidth, a connection for payloads starts slowly, and its rate grows e-fold in this
+    /// time while it has a queue. With 0, it starts at full speed.
+    pub slow_start_ms: u64,
 }
 
 impl Machines {
     /// Virtual machines on shared hosts. With these, 31 members on one continent have about the
     /// latency that was measured on such machines (journal 2420).
-    pub const SHARED: Self = Self { jitter_ms: 6, stall_percent: 80, message_us: 5, kib_us: 2 };
+    pub const SHARED: Self =
+        Self { jitter_ms: 6, stall_percent: 80, message_us: 5, kib_us: 2, slow_start_ms: 0 };
 
     /// For how much longer a host stands still. It draws from no generator, so that it can be asked at any time.
     pub(crate) fn stall_ms(self, seed: u64, host: usize, now_ms: u64) -> u64 {

@@ -211,7 +211,10 @@ impl<'a> World<'a> {
             queue: BTreeMap::new(),
             conditions: Vec::new(),
             network: Network::new(scenario, hosts.len(), network),
-            bandwidth: scenario.bandwidth_mbit.map(|mbit| Bandwidth::new(mbit, hosts.len() + 1)),
+            bandwidth: scenario.bandwidth_mbit.map(|mbit| {
+                Bandwidth::new(mbit, hosts.len() + 1)
+                    .with_slow_start(scenario.machines.slow_start_ms)
+            }),
             ledger: Ledger::new(keyring.fixture.clone()),
             clients: Clients::new(committee, scenario.traffic, hosts.len(), clients),
             flooder: Clients::new(
