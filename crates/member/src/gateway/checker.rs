@@ -3,6 +3,7 @@
 
 use std::{
     mem,
+    ops::RangeInclusive,
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
@@ -28,9 +29,11 @@ use super::{
 };
 use crate::pool::{Pool, Work};
 
-/// Turns begin at least this far apart unless they are full, because signatures are several times
-/// cheaper in a batch. A transaction that finds the checker idle does not wait.
-const TURN_GAP: Duration = Duration::from_millis(8);
+/// Signatures are several times cheaper in a batch, so a turn that was not full is followed by a gap of
+/// this much for each of its transactions, within [`TURN_GAPS`]. Under 8,000 a second the least gap
+/// applies, and a transaction that finds the checker idle does not wait (journal 2402).
+const GAP_EACH: Duration = Duration::from_micros(125);
+const TURN_GAPS: RangeInclusive<Duration> = Duration::from_millis(2)..=Duration::from_millis(8);
 /// A transaction that has waited longer than this for its turn was in a backlog. Credit comes with each
 /// block, so a backlog that is cut to this length still uses all of it.
 const BACKLOG_WAIT: Duration = Duration::from_millis(50);
@@ -45,19 +48,20 @@ pub(super) async fn run(shared: Arc<Shared>, pool: Pool, replica: Replica) {
         let turns = pool.run(Work::Admission, move || {
             loop {
                 let began = Instant::now();
-                if !take_turn(&shared, &replica)? {
-                    return Some(began);
+                let gap = take_turn(&shared, &replica)?;
+                if !gap.is_zero() {
+                    return Some(began + gap);
                 }
             }
         });
-        if let Some(began) = turns.await {
-            sleep_until(began + TURN_GAP).await;
+        if let Some(next) = turns.await {
+            sleep_until(next).await;
         }
     }
 }
 
-/// Takes a turn if there is one, and says whether the next should follow at once.
-fn take_turn(shared: &Arc<Shared>, replica: &Replica) -> Option<bool> {
+/// Takes a turn if there is one, and says how long after its start the next may begin.
+fn take_turn(shared: &Arc<Shared>, replica: &Replica) -> Option<Duration> {
     let (destination, mut slices) = shared.intake.begin_turn()?;
     let places: usize = slices.iter().map(|it| it.items.len() * it.places_each()).sum();
     let has_refused = destination == Destination::Lane && refuse_expiring(shared, &mut slices);
@@ -71,7 +75,10 @@ fn take_turn(shared: &Arc<Shared>, replica: &Replica) -> Option<bool> {
         hand_over(shared, replica, forgers);
     }
     shared.intake.end_turn(destination, &slices);
-    Some(places >= TURN_TRANSACTIONS || has_refused)
+    Some(match places >= TURN_TRANSACTIONS || has_refused {
+        true => Duration::ZERO,
+        false => (GAP_EACH * places as u32).clamp(*TURN_GAPS.start(), *TURN_GAPS.end()),
+    })
 }
 
 /// Refuses what a backlog has left too little time to reach a block, and says whether there was any.
