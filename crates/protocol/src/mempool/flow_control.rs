@@ -7,6 +7,7 @@ use larkspur_safety::Safety;
 use super::{
     Mempool,
     acknowledging::{LEAST_REPEAT_MS, REPEAT_ROUND_TRIPS},
+    window::Reading,
 };
 use crate::{admission::cost, context::Context, limits::UNCERTIFIED_BLOCKS};
 
@@ -80,11 +81,15 @@ impl Mempool {
         if self.window.advance_pace(cx.me, now_ms, round_trip_ms) {
             cx.clock.wake_in(cx.linger_ms().max(1));
         }
-        self.window.step(
-            now_ms,
+        let most = self.window.share(cx.me).min(cost(Load::lane_limit(&cx.committee)));
+        let reading = Reading {
             unsequenced,
-            (self.queueing.of_quorum_ms(working, now_ms), round_trip_ms),
-        );
+            is_lane_slack: 2 * cost(self.lane.load()) < most,
+            queue_ms: self.queueing.of_quorum_ms(working, now_ms),
+            work_queue_ms: self.queueing.of_work_ms(working, now_ms),
+            round_trip_ms,
+        };
+        self.window.step(now_ms, reading);
     }
 }
 

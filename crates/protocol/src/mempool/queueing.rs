@@ -91,9 +91,18 @@ impl Queueing {
     /// The queue that a quorum of the `working` members stay within. It is 0 if they are too few,
     /// as nothing is certified then anyway.
     pub fn of_quorum_ms(&self, working: MemberSet, now_ms: u64) -> u64 {
-        let peers = working.iter().map(|member| self.peers[member.index()]);
-        let queues_ms = peers
-            .map(|it| Reverse(it.reported.queue_ms(now_ms).max(it.on_the_way.queue_ms(now_ms))));
+        self.within_ms(working, |it| {
+            it.reported.queue_ms(now_ms).max(it.on_the_way.queue_ms(now_ms))
+        })
+    }
+
+    /// The same for their CPUs and disks alone.
+    pub fn of_work_ms(&self, working: MemberSet, now_ms: u64) -> u64 {
+        self.within_ms(working, |it| it.reported.queue_ms(now_ms))
+    }
+
+    fn within_ms(&self, working: MemberSet, queue_ms: impl Fn(&Peer) -> u64) -> u64 {
+        let queues_ms = working.iter().map(|member| Reverse(queue_ms(&self.peers[member.index()])));
         nth_highest(queues_ms, self.quorum).map_or(0, |it| it.0)
     }
 }

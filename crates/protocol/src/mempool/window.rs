@@ -9,10 +9,13 @@
 //! queue is timed directly, so the rest of the delay is the base. A slow leader lengthens the base,
 //! and so can only widen the window.
 
+mod residual;
+
 use std::collections::VecDeque;
 
 use larkspur_proof::{Height, MemberId};
 
+use self::residual::{Means, Residual};
 use crate::{Load, admission::cost};
 
 /// With no queue, the window is at least this. Like TCP's initial window, it is only where probing
@@ -39,6 +42,11 @@ pub const QUEUE_MS: u64 = 300 / 10;
 /// The same under a high load (E7). Each stage then takes a good part of a block's interval, and on
 /// machines that are half idle the readings already come to 20 or 30 ms.
 const HIGH_LOAD_QUEUE_MS: u64 = 2 * QUEUE_MS;
+/// Slow machines lengthen the delay without load, and add jitter to the readings. So a queue of one in so
+/// many parts of that delay is not too long either.
+const DELAY_PARTS: u64 = 6;
+/// Beyond the median latency that is promised (P3), distance or a stall explains the delay.
+const LONGEST_DELAY_MS: u64 = 300;
 /// While the queue is short of its target, the window probes toward what is certified in this many round
 /// trips. With f members down, a certificate takes almost four.
 const PROBED_ROUND_TRIPS: u64 = 5;
@@ -46,23 +54,40 @@ const PROBED_ROUND_TRIPS: u64 = 5;
 const CERTIFICATE_DELAYS: u64 = 5;
 /// After this long without a queue, the overload is over, and the capacity may have changed.
 pub const REOPEN_MS: u64 = 2_000;
-/// Under a high load, a queue that has stood for less than this shows no overload, so the window opens
-/// as soon as it is gone. Cold connections and the backlog of a failed view make such queues.
+/// A queue on the links that has stood for less than this shows no overload, nor does any queue under a
+/// high load. Cold connections and the backlog of a failed view make such queues, and both need load
+/// to pass. So the window waits, and opens further as soon as the queue is gone.
 const TRANSIENT_MS: u64 = 1_000;
 const SAMPLE_MS: u64 = 50;
 /// Rates are means over this many samples. A sample takes at least two thirds of a round trip, so
 /// that is twice the time in which a change of the window shows.
 const SAMPLES: usize = 8;
 
+/// What a member finds in one step.
+#[derive(Clone, Copy, Default)]
+pub struct Reading {
+    /// How much is acknowledged and unsequenced.
+    pub unsequenced: u64,
+    /// Whether its own lane holds less than half of what it may.
+    pub is_lane_slack: bool,
+    /// The queue at a quorum, and the same without their links.
+    pub queue_ms: u64,
+    pub work_queue_ms: u64,
+    pub round_trip_ms: u64,
+}
+
 /// Sums over some span of time.
 #[derive(Clone, Copy, Default)]
 struct Sample {
     ms: u64,
     certified: u64,
-    /// These three are integrals over time.
+    /// For how much of that time its own lane was not slack.
+    tight_ms: u64,
+    /// These four are integrals over time.
     size: u64,
     uncertified: u64,
     queue: u64,
+    work_queue: u64,
 }
 
 pub struct Window {
@@ -74,9 +99,14 @@ pub struct Window {
     quiet_ms: u64,
     /// For how long in all it has been over that, since the committee became busy.
     queued_ms: u64,
+    /// Whether work has queued in that time, and not only messages on the links.
+    has_work_queued: bool,
+    residual: Residual,
     /// The highest mean rate since the queue was last over [`PROVEN_MS`]. A queue that long shows
     /// that the capacity may have fallen.
     proven_per_ms: u64,
+    /// Whether the floor by that rate has kept a queue standing, and the rate has held without it since.
+    is_floor_lifted: bool,
     /// The max-min fair share of a lane that wants all it can get.
     level: u64,
     /// Each lane's part of each uncertified batch, oldest first, and of all of them together.
@@ -89,8 +119,8 @@ pub struct Window {
     /// Newest first.
     samples: VecDeque<Sample>,
     filling: Sample,
-    /// When the last step was, and the uncertified load and the queue that it found.
-    last_step: Option<(u64, u64, u64)>,
+    /// When the last step was, the uncertified load that it found, and its reading.
+    last_step: Option<(u64, u64, Reading)>,
 }
 
 impl Window {
@@ -101,7 +131,10 @@ impl Window {
             size: OPEN,
             quiet_ms: REOPEN_MS,
             queued_ms: 0,
+            has_work_queued: false,
+            residual: Residual::default(),
             proven_per_ms: 0,
+            is_floor_lifted: false,
             level: OPEN,
             batches: VecDeque::new(),
             in_batches: vec![0; lanes],
@@ -123,7 +156,7 @@ impl Window {
 
     /// The queue at a quorum, as of the last step.
     pub fn queue_ms(&self) -> u64 {
-        self.last_step.map_or(0, |(.., queue_ms)| queue_ms)
+        self.last_step.map_or(0, |(.., reading)| reading.queue_ms)
     }
 
     /// Whether there has lately been much of one.
@@ -165,7 +198,8 @@ impl Window {
     }
 
     /// The most that may wait for a lane that `holds` so much, if work queues at a quorum or at this
-    /// member. It is the lane's part of the committee's load, and at least an equal one.
+    /// member. It is the lane's part of the committee's load, and at least an equal one. A queue on
+    /// the links counts once it has stood through a whole mean, as cold connections make one in any burst.
     pub fn backlog_limit(
         &self,
         (lane, holds): (MemberId, u64),
@@ -173,12 +207,15 @@ impl Window {
         full_block: Load,
     ) -> Option<u64> {
         let short_ms = if self.is_load_high { HIGH_LOAD_QUEUE_MS } else { QUEUE_MS / 2 };
-        (own_queue_ms.max(self.queue_ms()) > short_ms).then(|| {
+        let reading = self.last_step.map_or(Reading::default(), |(.., reading)| reading);
+        let has_stood = self.queued_ms >= SAMPLE_MS * SAMPLES as u64;
+        let queue_ms = if has_stood { reading.queue_ms } else { reading.work_queue_ms };
+        (own_queue_ms.max(queue_ms) > self.residual.ms() + short_ms).then(|| {
             let uncertified = self.last_step.map_or(0, |(_, uncertified, _)| uncertified);
             let own = holds + self.in_batches[lane.index()] + self.lately[lane.index()];
             let all = own.max(uncertified + self.lately.iter().sum::<u64>());
-            let part = cost(full_block).saturating_mul(own) / all.max(1);
-            BACKLOG_BLOCKS * part.max(cost(full_block) / self.lately.len() as u64)
+            let most = BACKLOG_BLOCKS * cost(full_block);
+            (most.saturating_mul(own) / all.max(1)).max(most / self.lately.len() as u64)
         })
     }
 
@@ -209,26 +246,35 @@ impl Window {
         }
     }
 
-    /// Takes how much is acknowledged and unsequenced, and a quorum's queue and round trip. Works out
-    /// the shares.
-    pub fn step(&mut self, now_ms: u64, unsequenced: u64, (queue_ms, round_trip_ms): (u64, u64)) {
-        if let Some((then_ms, uncertified, queue_ms)) = self.last_step {
+    /// Resizes the window at the end of each sample, and works out the shares.
+    pub fn step(&mut self, now_ms: u64, reading: Reading) {
+        let Reading { unsequenced, round_trip_ms, .. } = reading;
+        if let Some((then_ms, uncertified, last)) = self.last_step {
             // A member that was paused has seen nothing of that time.
             let passed_ms = (now_ms - then_ms).min(SAMPLE_MS * SAMPLES as u64);
             self.filling.ms += passed_ms;
             self.filling.size += self.size * passed_ms;
             self.filling.uncertified += uncertified * passed_ms;
-            self.filling.queue += queue_ms.min(u32::MAX.into()) * passed_ms;
+            self.filling.tight_ms += if last.is_lane_slack { 0 } else { passed_ms };
+            self.filling.queue += last.queue_ms.min(u32::MAX.into()) * passed_ms;
+            self.filling.work_queue += last.work_queue_ms.min(u32::MAX.into()) * passed_ms;
         }
         if self.filling.ms >= SAMPLE_MS.max(round_trip_ms * 2 / 3) {
             self.resize(round_trip_ms);
         }
         let uncertified = unsequenced + self.in_batches.iter().sum::<u64>();
-        self.last_step = Some((now_ms, uncertified, queue_ms));
+        self.last_step = Some((now_ms, uncertified, reading));
         // Each lane is taken to want twice its usual part of what is in flight, so that it can grow.
         let all = u128::from(self.lately.iter().sum::<u64>().max(1));
         let wanted = |&part: &u64| (u128::from(2 * uncertified) * u128::from(part) / all) as u64;
         self.level = max_min_level(self.size, self.lately.iter().map(wanted).collect());
+    }
+
+    /// The queue to keep, if certificates take `delay_ms` of which `queue_ms` is queueing.
+    fn target_ms(&self, delay_ms: u64, queue_ms: u64) -> u64 {
+        let least_ms = if self.is_load_high { HIGH_LOAD_QUEUE_MS } else { QUEUE_MS };
+        let jitter_ms = delay_ms.saturating_sub(queue_ms).min(LONGEST_DELAY_MS) / DELAY_PARTS;
+        least_ms.max(jitter_ms.min(queue_ms))
     }
 
     fn resize(&mut self, round_trip_ms: u64) {
@@ -237,10 +283,22 @@ impl Window {
         self.lately.iter_mut().for_each(|part| *part -= part.div_ceil(SAMPLES as u64));
         let ms = self.samples.iter().map(|it| it.ms).sum::<u64>();
         let mean = |of: fn(&Sample) -> u64| self.samples.iter().map(of).sum::<u64>() / ms;
-        let (per_ms, queue_ms) = (mean(|it| it.certified), mean(|it| it.queue));
-        let target_ms = if self.is_load_high { HIGH_LOAD_QUEUE_MS } else { QUEUE_MS };
-        // By Little's law, the load that is not queued is the rate times the delay without load.
+        let (per_ms, newest) = (mean(|it| it.certified), self.samples[0]);
         let uncertified = mean(|it| it.uncertified).max(1);
+        let delay_ms = uncertified / per_ms.max(1);
+        let target_ms = self.target_ms(delay_ms, mean(|it| it.queue));
+        let means = Means {
+            queue_ms: mean(|it| it.queue),
+            target_ms,
+            delay_ms: delay_ms.min(REOPEN_MS),
+            per_ms,
+            is_narrowest: self.size <= LEAST,
+        };
+        self.residual.review(newest.ms, means);
+        let [queue_ms, newest_ms, work_ms] =
+            [mean(|it| it.queue), newest.queue / newest.ms, newest.work_queue / newest.ms]
+                .map(|ms| ms.saturating_sub(self.residual.ms()));
+        // By Little's law, the load that is not queued is the rate times the delay without load.
         let unqueued = uncertified.saturating_sub(per_ms.saturating_mul(queue_ms));
         // A full window shows here as less than its size, since some of it is always on its way.
         let used_percent = (100 * uncertified / mean(|it| it.size)).clamp(50, 100);
@@ -250,16 +308,23 @@ impl Window {
         // A member that pauses now and then shows a queue at any load. The rate would then follow
         // the window down, and the window the rate.
         self.proven_per_ms = per_ms.max(if queue_ms > PROVEN_MS { 0 } else { self.proven_per_ms });
-        let proven = self.proven_per_ms * PROVEN_MS;
+        let is_harmless = self.is_busy() && 5 * per_ms > 4 * self.proven_per_ms;
+        self.is_floor_lifted = self.residual.is_draining() || (self.is_floor_lifted && is_harmless);
+        let proven = if self.is_floor_lifted { 0 } else { self.proven_per_ms * PROVEN_MS };
         let ideal = ideal.max(if self.is_load_high { proven } else { proven.min(PROVEN_MOST) });
-        let newest = self.samples[0];
         self.quiet_ms = if 2 * queue_ms > target_ms { 0 } else { self.quiet_ms + newest.ms };
-        let is_queueing = newest.queue > target_ms * newest.ms;
+        let (is_queueing, has_queue) = (newest_ms > target_ms, 2 * newest_ms > target_ms);
+        self.has_work_queued = (self.has_work_queued && self.is_busy()) || 2 * work_ms > target_ms;
         self.queued_ms = if self.is_busy() { self.queued_ms } else { 0 };
-        let has_queue = 2 * newest.queue > target_ms * newest.ms;
         self.queued_ms += if has_queue { newest.ms } else { 0 };
-        let has_passed = self.is_load_high && self.queued_ms < TRANSIENT_MS && !has_queue;
-        let size = if is_queueing {
+        let is_transient =
+            (self.is_load_high || !self.has_work_queued) && self.queued_ms < TRANSIENT_MS;
+        let has_passed = is_transient && !has_queue;
+        // All that is offered is being carried, so the queue is not growing.
+        let is_slack = newest.tight_ms == 0 && 2 * newest.uncertified < newest.size;
+        let size = if is_queueing && (is_slack || is_transient) {
+            self.size
+        } else if is_queueing {
             ideal.min(self.size)
         } else if self.is_busy() && !has_passed {
             // Jitter can pass for most of the target, and `ideal` would then grow very slowly.
