@@ -292,6 +292,9 @@ These twenty decisions still shape the design. The sections after this one list 
 - [1100](1100-races-in-the-tests-on-ethereum.md) Races in the tests on Ethereum. A member found a lie too soon for its test, and anvil shows two states for one block.
 - [1110](1110-margins-of-the-tests-with-real-processes.md) Margins of the tests with real processes. An idle committee on a busy machine passed its limit on messages.
 - [693](693-script-the-vote-before-its-sync.md) A scripted power loss at a handover finds a vote that leaves before its sync. Campaigns seldom did.
+- [2542](2542-print-where-the-time-goes.md) Every run prints each stage and each use of a machine across the members, and names those that lagged.
+- [2543](2543-slow-a-member-on-purpose.md) A fault file can take a share of a member's CPU, or cap its link. A slow member excuses no window.
+- [2544](2544-real-packets-in-bench.md) `bench --loss` carries single packets in one network namespace, so that TCP itself is tested.
 - [2541](2541-two-members-to-a-core.md) Two idle members share a core in the tests, and the schedule follows measured times.
 - [2420](2420-the-simulator-gets-machines-that-stall.md) The simulator gets stalls, jitter, a sick member and costs for messages, and reproduces the collapse that real machines showed.
 
