@@ -6,7 +6,6 @@
 
 use std::{
     collections::BTreeMap,
-    hash::{BuildHasher, RandomState},
     sync::{Mutex, MutexGuard},
 };
 
@@ -52,7 +51,8 @@ pub struct Value {
 
 pub struct Memtable {
     multiplier: u128,
-    fingerprints: RandomState,
+    /// The key of [`Value::fingerprint`].
+    coefficients: [u128; 4],
     shards: Vec<Padded>,
 }
 
@@ -67,7 +67,7 @@ struct Padded(Mutex<Shard>);
 impl Memtable {
     pub fn new(seed: u128) -> Self {
         let shards = (0..1 << SHARD_BITS).map(|_| Padded::default()).collect();
-        Self { multiplier: seed | 1, fingerprints: RandomState::new(), shards }
+        Self { multiplier: seed | 1, coefficients: rand::random(), shards }
     }
 
     pub fn key(&self, id: ShortId) -> Key {
@@ -79,11 +79,13 @@ impl Memtable {
     }
 
     /// What to insert for an id that has this running index.
+    #[inline]
     pub fn entry(&self, id: &TxId, index: u64) -> (ShortId, Value) {
-        // The key has the first half of the hash.
-        let rest = u128::from_ne_bytes(id.hash().0.as_chunks().0[1]);
-        let fingerprint = self.fingerprints.hash_one((id.expiry_ms(), rest));
-        (ShortId::of(id), Value { index, fingerprint })
+        // Multiply-shift hashing, which is strongly universal. The `Key` has words 1 and 2.
+        let word = |nth: usize| u128::from(u64::from_ne_bytes(id.0.as_chunks().0[nth]));
+        let terms = [1, word(0), word(3), word(4)].into_iter().zip(self.coefficients);
+        let sum = terms.fold(0_u128, |sum, (word, it)| sum.wrapping_add(word.wrapping_mul(it)));
+        (ShortId::of(id), Value { index, fingerprint: (sum >> 64) as u64 })
     }
 
     /// Whether it has this very id, and not only one that the duplicate check takes for it.
