@@ -21,12 +21,14 @@ impl Claims {
     }
 
     /// The id of the slot that has this key.
+    #[inline]
     pub fn get<'a>(&self, ids: &'a [TxId], key: IdKey) -> Option<&'a TxId> {
         let has_key = |slot: &u32| IdKey::of(&ids[*slot as usize]) == key;
         self.slots.find(self.hasher.hash_one(key), has_key).map(|slot| &ids[*slot as usize])
     }
 
     /// Gives `key` the slot after those of `ids`, and says so, unless it has one.
+    #[inline]
     pub fn insert_next(&mut self, ids: &[TxId], key: IdKey) -> bool {
         let Self { hasher, slots } = self;
         let key_of = |slot: &u32| IdKey::of(&ids[*slot as usize]);
