@@ -4,7 +4,7 @@ use std::{fs, sync::LazyLock, time::Duration};
 
 use larkspur_chain::{BareEntries, IdIndex, PartialBatch, Record};
 use larkspur_proof::{Batch, Entries, Height, codec::Codec, fixtures::in_bundles};
-use larkspur_store::{Error, OpenError, Options, ResumesFrom, Store};
+use larkspur_store::{Error, OpenError, Options, ResumesFrom, Store, Trees};
 use proptest::{collection::vec, prelude::*, sample::Index};
 
 use crate::{
@@ -337,6 +337,22 @@ fn whole_batches_can_be_read_by_parts_however_they_were_written() {
     for batch in &CHAIN[..5] {
         let bare = reader.bare_bytes(batch.header().height).unwrap().unwrap();
         assert_eq!(PartialBatch::from_bytes(bare).unwrap().to_batch().as_ref(), Some(batch));
+    }
+}
+
+#[test]
+fn a_look_up_finds_a_transaction_that_came_later_and_never_denies_one_that_is_held_elsewhere() {
+    let disk = Disk::new();
+    let (mut model, mut store) = Model::play(&[Step::Append(0b100)], || open(&disk));
+    let (trees, batch) = (Trees::new(&store.reader), &PARTED[1]);
+    for (_, index) in ids_of(batch) {
+        assert!(matches!(trees.entry(index), Err(Error::HeldElsewhere(Height(2)))));
+    }
+    model.fill(&mut store, 1, 0b011);
+    trees.add(batch).unwrap();
+    for ((_, index), transaction) in ids_of(batch).zip(batch.entries.slots()) {
+        let proof = trees.entry(index).unwrap().unwrap().into_preconfirmation().unwrap();
+        assert_eq!(proof.transaction.as_ref(), Some(transaction));
     }
 }
 
