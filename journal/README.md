@@ -102,6 +102,8 @@ These twenty decisions still shape the design. The sections after this one list 
 - [620](620-one-bound-for-the-history-that-a-member-needs.md) One bound, by log time, says where an empty log starts and pruning stops. Damage to older batches holds nobody up.
 - [710](710-a-review-of-the-history-bound-and-the-changed-tests.md) A review: that bound held, but runs with a short retention had stopped pruning. A member that started midway can still be named.
 - [730](730-runs-that-prune-again.md) With a short greatest lifetime, `damage` and `dense` prune again and hold. The runs of the ledger's clock never draw `clock_ahead`.
+- [2480](2480-derive-from-manifests-alone.md) A header is derived from manifests alone, and the payloads join it when it is indexed.
+- [2482](2482-keep-batches-with-bare-parts.md) The store keeps batches with bare parts, which take a ninth of the bytes. It lists what catching up from them still needs.
 
 ## Admission, overload and fairness
 
@@ -824,6 +826,7 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [2124](2124-bug-verify-did-not-list-the-missing-last-rounds.md) `archive verify --to` did not list the missing last rounds.
 - [2125](2125-bug-skipping-history-needed-the-ledger.md) An archive without its first chunk started no follower while the ledger was down.
 - [2140](2140-bug-an-ordered-transaction-followed-a-mistyped-id-in-flight.md) An ordered transaction followed a mistyped id of one in flight.
+- [2481](2481-bug-signed-order-compared-a-part-of-each-id.md) Signed order compared only a part of each id.
 - [2141](2141-bug-a-change-went-to-joiners-that-waited-for-the-ledger.md) A change went to joiners that had to wait for the ledger.
 - [2142](2142-bug-a-leaver-said-that-it-was-shutting-down.md) A leaver said that it was shutting down.
 - [2143](2143-bug-a-disputed-clock-had-no-name.md) A member whose clock the ledger disputed gave no reason.
