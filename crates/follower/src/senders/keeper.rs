@@ -21,6 +21,8 @@ use super::{
 use crate::{error::Error, shared::Shared};
 
 const DIRECTORY: &str = "senders";
+/// One may have been ended by a kill, which is no reason to build the index again.
+const MAX_UNFINISHED_OPENINGS: usize = 2;
 /// The most stored batches that wait in memory to be indexed. The rest are read from the log again.
 const MAX_FRESH: usize = 32;
 /// The most batches that one turn on a thread adds, so that the follower can stop.
@@ -154,7 +156,7 @@ impl Shared {
 
     /// The log may have lost its end, or have been replaced, since the index was written.
     fn open_index(&self, dir: &Path) -> Result<Index, IndexError> {
-        let index = Index::open(dir)?;
+        let index = open_unless_fatal(dir)?;
         let Some((first, last)) = index.extent() else { return Ok(index) };
         let oldest = self.reader.heights().map_or(Height(0), |it| *it.start());
         let own = self.reader.header(last.height).ok().flatten();
@@ -179,5 +181,36 @@ impl Shared {
         }
         let first_kept = self.reader.first_index();
         Ok(index.tables.prune(std::mem::replace(pruned, first_kept), first_kept)?)
+    }
+}
+
+/// Fjall believes some lengths before it checks them, so damage can end the process while it opens. A
+/// file has a byte for each opening that has not returned, so that this does not go on for ever.
+fn open_unless_fatal(dir: &Path) -> Result<Index, IndexError> {
+    let attempts = dir.with_extension("opening");
+    let unfinished = fs::read(&attempts).unwrap_or_default().len();
+    let opened = if unfinished < MAX_UNFINISHED_OPENINGS {
+        fs::write(&attempts, vec![b'.'; unfinished + 1]).map_err(fjall::Error::from)?;
+        Index::open(dir)
+    } else {
+        Err(IndexError::Fatal)
+    };
+    fs::remove_file(&attempts).map_err(fjall::Error::from)?;
+    opened
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_index_is_given_up_once_two_openings_in_a_row_have_not_returned() {
+        let data = tempfile::tempdir().unwrap();
+        let (dir, attempts) = (data.path().join(DIRECTORY), data.path().join("senders.opening"));
+        for (unfinished, opens) in [(".", true), ("..", false)] {
+            fs::write(&attempts, unfinished).unwrap();
+            assert_eq!(open_unless_fatal(&dir).is_ok(), opens);
+            assert!(!attempts.exists());
+        }
     }
 }

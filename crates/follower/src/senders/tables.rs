@@ -42,6 +42,8 @@ pub enum IndexError {
     Gap,
     #[error("it is not of this log")]
     OtherLog,
+    #[error("the process has twice ended while it opened it")]
+    Fatal,
 }
 
 /// How far the tables reach. It is written with each segment, atomically.
