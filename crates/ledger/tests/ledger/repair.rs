@@ -97,6 +97,28 @@ async fn a_bad_bit_in_any_part_of_a_settled_batch_is_repaired_by_a_poster() {
 }
 
 #[tokio::test]
+async fn a_tree_proves_an_entry_whose_batch_has_a_damaged_header_and_the_scrubber_has_that_repaired()
+ {
+    let parts: [fn(&Batch) -> Vec<u8>; 2] = [
+        |batch| batch.certified.to_bytes(),
+        |batch| [batch.header().to_bytes(), batch.checkpoint.to_bytes()].concat(),
+    ];
+    for part in parts {
+        let (mut ledger, batches) = settled().await;
+        ledger.stop();
+        flip_in(&ledger, &part(&batches[0]));
+        ledger.start().unwrap();
+        let proved = (*transaction(&batches[0]).id(), Settled(at(0, 0)));
+        assert_eq!(ledger.inclusion_at(at(0, 0)).await, Ok(proved));
+        eventually("it is found", async || ledger.metric("damaged_batches").await == 1).await;
+        run_poster_until_repaired(&ledger, &batches[..3]).await;
+        ledger.restart();
+        assert_all_settle(&ledger, &batches).await;
+        assert_eq!(ledger.metric("damaged_batches").await, 0);
+    }
+}
+
+#[tokio::test]
 async fn a_bad_bit_in_a_list_of_ids_needs_no_poster() {
     for victim in [0, 2] {
         let (mut ledger, batches) = settled().await;
