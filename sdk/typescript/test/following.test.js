@@ -54,7 +54,8 @@ async function network(t, knows, first = refuses("shutting_down")) {
 
 const confirmsOrFeeds = (last) => (response, url, world) => {
   if (!url.pathname.endsWith("/v1/feed")) {
-    return answers({ preconfirmation: base64(world.preconfirmation) })(response);
+    const answer = { preconfirmation: base64(world.preconfirmation) };
+    return answers(url.pathname.endsWith("/v1/submissions") ? [answer] : answer)(response);
   }
   for (const batch of world.batches.slice(url.searchParams.get("height") - 1, last)) {
     const line = {
