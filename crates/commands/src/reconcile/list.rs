@@ -37,6 +37,8 @@ pub struct Listed {
 #[derive(Default)]
 pub struct List {
     pub items: Vec<Listed>,
+    /// How many lines of the files of ids have none.
+    pub lines_without_id: usize,
     numbers: HashMap<TxId, usize>,
 }
 
@@ -97,6 +99,7 @@ impl List {
                 "{name} has {count} lines with no id, such as line {first}"
             ));
         }
+        self.lines_without_id += lines_without.len();
         for (line, id) in found {
             self.add(Held::Id(id), format!("{name}:{line}"));
         }
@@ -124,7 +127,7 @@ fn saved_in(directory: &Path) -> Result<Vec<PathBuf>> {
 struct Ids {
     /// Each with the number of its line.
     found: Vec<(usize, TxId)>,
-    /// The lines after the first id that have words or numbers, but no id.
+    /// The lines that have words or numbers, but no id. The first may be a header, and does not count.
     lines_without: Vec<usize>,
 }
 
@@ -146,7 +149,7 @@ fn ids_in(text: &str) -> anyhow::Result<Ids> {
                 _ => {}
             }
         }
-        if found.len() == before && before > 0 && line.contains(char::is_alphanumeric) {
+        if found.len() == before && number > 1 && line.contains(char::is_alphanumeric) {
             lines_without.push(number);
         }
     }
@@ -174,7 +177,7 @@ mod tests {
                 &format!("19\t'0x{upper} "),
             ];
             let Ids { found, lines_without } = ids_in(&lines.join(end)).unwrap();
-            assert_eq!((found, lines_without), (vec![(3, a), (6, b)], vec![5]));
+            assert_eq!((found, lines_without), (vec![(3, a), (6, b)], vec![2, 5]));
         }
     }
 

@@ -117,7 +117,7 @@ pub async fn run(args: Args, output: Output) -> Result {
     let how = Writing { may_replace: args.overwrite, ..Writing::NEW };
     small_file::write(&args.out, &report::encode(&rows, args.format)?, how)
         .with_context(|| format!("cannot write {}", args.out.display()))?;
-    let summarised = summarise(&rows, &args, searched_until_ms, output);
+    let summarised = summarise(&rows, &list, &args, searched_until_ms, output);
     run.progress.remove().and(summarised)
 }
 
@@ -289,7 +289,13 @@ fn unless_pruned<T>(answer: std::result::Result<T, Error>) -> Result<Option<T>> 
     }
 }
 
-fn summarise(rows: &[Row], args: &Args, searched_until_ms: Option<u64>, output: Output) -> Result {
+fn summarise(
+    rows: &[Row],
+    list: &List,
+    args: &Args,
+    searched_until_ms: Option<u64>,
+    output: Output,
+) -> Result {
     let count = |status| rows.iter().filter(|it| it.finding.status == status).count();
     let [settled, forced, pending, dead, unknown] =
         [Status::Settled, Status::Forced, Status::Pending, Status::Dead, Status::Unknown]
@@ -299,7 +305,8 @@ fn summarise(rows: &[Row], args: &Args, searched_until_ms: Option<u64>, output: 
     output.print(
         &json!({
             "settled": settled, "forced": forced, "pending": pending, "dead": dead, "unknown": unknown,
-            "unlisted": unlisted, "searched_until_ms": searched_until_ms, "file": file.to_string(),
+            "unlisted": unlisted, "lines_without_id": list.lines_without_id,
+            "searched_until_ms": searched_until_ms, "file": file.to_string(),
         }),
         format_args!(
             "{file}: {settled} settled, {forced} forced, {pending} pending, {dead} dead, {unknown} unknown; \
