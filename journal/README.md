@@ -104,6 +104,8 @@ These twenty decisions still shape the design. The sections after this one list 
 - [730](730-runs-that-prune-again.md) With a short greatest lifetime, `damage` and `dense` prune again and hold. The runs of the ledger's clock never draw `clock_ahead`.
 - [2480](2480-derive-from-manifests-alone.md) A header is derived from manifests alone, and the payloads join it when it is indexed.
 - [2482](2482-keep-batches-with-bare-parts.md) The store keeps batches with bare parts, which take a ninth of the bytes. It lists what catching up from them still needs.
+- [2520](2520-a-look-up-reads-only-its-entry.md) Every node keeps the trees of all its batches, so a look-up reads 4 KiB. At twice its capacity, refusals cost too much to meet the target.
+- [2523](2523-an-old-store-flushes-less-often.md) A store rests between rewrites of a long manifest. Two other costs of age remain.
 
 ## Admission, overload and fairness
 
@@ -207,6 +209,8 @@ These twenty decisions still shape the design. The sections after this one list 
 - [840](840-one-process-for-every-epoch.md) One process goes through every epoch, with links that belong to one, and stands by when it has no seat.
 - [841](841-operators-sign-with-their-own-command.md) An operator's command signs a plan, and never the admin port. Keys can come from any command.
 - [2423](2423-naming-slow-members.md) Status, metrics and alerts name a slow member by comparison with the others, and only if more than f say so.
+- [2521](2521-an-index-of-senders-by-segments.md) A follower indexes senders by buckets and segments, and its pages share certificates by vouchers.
+- [2522](2522-reconcile-asks-the-ledger-about-what-is-missing.md) `reconcile` finds ids by their shape, and asks the ledger about whatever the index lacks.
 
 ## Performance
 
