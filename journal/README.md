@@ -72,6 +72,7 @@ These twenty decisions still shape the design. The sections after this one list 
 - [820](820-a-replica-enters-an-epoch-from-any-disk.md) An epoch ends with an empty batch, and a replica enters the next from any disk. The variants that fork or stall.
 - [2421](2421-a-slow-leader-hands-over.md) A slow leader hands over, by its own measure or when f+1 members ask. One late member no longer stretches any interval.
 - [2422](2422-each-lane-has-its-own-advance.md) Each lane has its own limit on optimistic proposals, so attackers cannot use up the others'. One heavy lane pays 14 ms.
+- [2441](2441-fetch-a-stockpile-first-and-owe-it-in-turns.md) Against stockpiles, members fetch before ordering, and a leader owes one turn of a lane at a time. Fetching alone was not enough, and the rest weakens the bound for busy lanes.
 
 ## Storage and recovery
 
@@ -258,6 +259,7 @@ These twenty decisions still shape the design. The sections after this one list 
 - [942](942-the-slowest-member-is-not-running.md) The slowest voter is short of CPU in everything that it does, and the SDK now avoids such members.
 - [870](870-the-pipeline-on-31-machines.md) What 31 machines showed of cheap blocks and of the pipeline.
 - [1180](1180-the-release-on-separate-machines.md) The targets, attacks, a power cut and a full backlog, with a machine for each member.
+- [2440](2440-check-signatures-on-arrival.md) Signatures are checked when a bundle arrives, which saves 3 to 20 ms for as many checks. Fixed rows halved the rate of one busy lane, so its row still turns.
 
 ## Testing
 
@@ -303,6 +305,7 @@ These twenty decisions still shape the design. The sections after this one list 
 - [2544](2544-real-packets-in-bench.md) `bench --loss` carries single packets in one network namespace, so that TCP itself is tested.
 - [2541](2541-two-members-to-a-core.md) Two idle members share a core in the tests, and the schedule follows measured times.
 - [2420](2420-the-simulator-gets-machines-that-stall.md) The simulator gets stalls, jitter, a sick member and costs for messages, and reproduces the collapse that real machines showed.
+- [2442](2442-model-the-verdict-by-acknowledgements.md) Not built yet: acknowledgements as the verdict on signatures. A model shows six rules that it needs.
 
 ## The repository
 

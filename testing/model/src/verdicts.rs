@@ -174,7 +174,8 @@ impl Verdicts {
     fn is_vouched_for(&self, state: &State, bundle: Bundle) -> bool {
         let is_witness = |&(number, member): &(usize, &Member)| {
             member.ever_acknowledged.contains(bundle)
-                || (!self.keeps(Rule::WholeName) && member.ever_acknowledged.has_cursor(bundle.cursor))
+                || (!self.keeps(Rule::WholeName)
+                    && member.ever_acknowledged.has_cursor(bundle.cursor))
                 || (!self.keeps(Rule::NoPresumedOwner) && self.honest_owner && number == 0)
         };
         let witnesses = self.faulty() + state.members.iter().enumerate().filter(is_witness).count();
@@ -182,7 +183,8 @@ impl Verdicts {
     }
 
     fn may_propose(&self, state: &State, block: Bundles) -> bool {
-        let is_available = |bundle| state.count(|it| it.acknowledged.contains(bundle)) > self.faulty();
+        let is_available =
+            |bundle| state.count(|it| it.acknowledged.contains(bundle)) > self.faulty();
         // Lane order (L2): the block has one bundle for each cursor, from the first on.
         let is_run = block.0 != 0 && block.iter().zip(0..).all(|(it, cursor)| it.cursor == cursor);
         is_run && (!self.honest_leader || block.iter().all(is_available))
@@ -203,9 +205,16 @@ impl Verdicts {
 
     /// What a member keeps of the block if it has a verdict, when it has counted enough
     /// acknowledgements of the bundles `vouched`, and enough claims if it `has_claims`.
-    fn verdict(&self, member: &Member, block: Bundles, vouched: Bundles, has_claims: bool) -> Option<Bundles> {
+    fn verdict(
+        &self,
+        member: &Member,
+        block: Bundles,
+        vouched: Bundles,
+        has_claims: bool,
+    ) -> Option<Bundles> {
         let is_bad = |it: &Bundle| member.checked.contains(*it) && it.is_forged;
-        let is_good = |it: &Bundle| !is_bad(it) && (member.checked.contains(*it) || vouched.contains(*it));
+        let is_good =
+            |it: &Bundle| !is_bad(it) && (member.checked.contains(*it) || vouched.contains(*it));
         let good: Bundles = block.iter().filter(is_good).collect();
         if block.iter().any(|it| is_bad(&it)) {
             return Some(if self.keeps(Rule::VerdictByLane) { Bundles::default() } else { good });
@@ -217,7 +226,8 @@ impl Verdicts {
     /// member sends nothing again. Only acknowledgements from since their senders started are repeated.
     fn all_can_decide(&self, state: &State) -> bool {
         let Some(block) = self.committed(state) else { return true };
-        let is_vouched_for = |&bundle: &Bundle| state.count(|it| it.acknowledged.contains(bundle)) > self.faulty();
+        let is_vouched_for =
+            |&bundle: &Bundle| state.count(|it| it.acknowledged.contains(bundle)) > self.faulty();
         let vouched = block.iter().filter(is_vouched_for).collect();
         state.members.iter().all(|&(mut member)| {
             member.checked.0 |= if self.keeps(Rule::Fallback) { block.0 } else { 0 };
@@ -231,7 +241,11 @@ impl Model for Verdicts {
     type Action = Step;
 
     fn init_states(&self) -> Vec<State> {
-        vec![State { members: vec![Member::default(); 2 * self.faulty() + 1], block: None, restarts: 0 }]
+        vec![State {
+            members: vec![Member::default(); 2 * self.faulty() + 1],
+            block: None,
+            restarts: 0,
+        }]
     }
 
     fn actions(&self, state: &State, steps: &mut Vec<Step>) {
@@ -255,7 +269,8 @@ impl Model for Verdicts {
                 }
             }
             if state.block.is_some() && member.kept.is_none() {
-                let verdicts = vouched.subsets().filter_map(|it| self.verdict(member, block, it, has_claims));
+                let verdicts =
+                    vouched.subsets().filter_map(|it| self.verdict(member, block, it, has_claims));
                 steps.extend(verdicts.map(|kept| Step::Decide(number, kept)));
             }
             steps.extend((state.restarts < self.restarts).then_some(Step::Restart(number)));
@@ -307,9 +322,10 @@ impl Model for Verdicts {
                     && state.count(|it| it.has_claimed) == 0
                     && state.count(|it| it.kept.is_some() && it.checked.0 == 0) > 0
             }),
-            Property::sometimes("a member acknowledges what it has not checked", |_, state: &State| {
-                state.count(|it| it.acknowledged.0 & !it.checked.0 != 0) > 0
-            }),
+            Property::sometimes(
+                "a member acknowledges what it has not checked",
+                |_, state: &State| state.count(|it| it.acknowledged.0 & !it.checked.0 != 0) > 0,
+            ),
         ]
     }
 }

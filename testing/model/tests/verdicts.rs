@@ -8,7 +8,13 @@ const SAME: &str = "members reach one verdict";
 const LIVE: &str = "a committed block gets its verdict";
 
 fn model(honest_owner: bool, without: &[Rule]) -> Verdicts {
-    Verdicts { faulty: 1, restarts: 1, honest_owner, honest_leader: false, without: without.to_vec() }
+    Verdicts {
+        faulty: 1,
+        restarts: 1,
+        honest_owner,
+        honest_leader: false,
+        without: without.to_vec(),
+    }
 }
 
 fn broken(model: Verdicts) -> Vec<&'static str> {

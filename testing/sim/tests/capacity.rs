@@ -67,11 +67,10 @@ fn a_member_whose_checks_are_slow_is_relieved_of_them() {
     let mut scenario = Scenario { size: 5, ..loaded(&[0, 1, 2, 3], 2_000) };
     scenario = scenario.with(0, START_MS + 2_000, &[4], Fault::SlowChecks(300));
     let outcome = play(&scenario);
-    // The load is high, and its queue has been noticed, within half a second.
     let checked = |host| -> usize {
         outcome
             .checked
-            .range((host, START_MS + 500)..(host, START_MS + 2_000))
+            .range((host, START_MS)..(host, START_MS + 2_000))
             .map(|(_, count)| count)
             .sum()
     };

@@ -73,6 +73,23 @@ impl Behavior for Stockpile {
     }
 }
 
+/// Never acknowledges the first f honest lanes, which is as many as a punctual member may miss (L12).
+pub struct IgnoreLanes;
+
+impl Behavior for IgnoreLanes {
+    fn on_send(
+        &mut self,
+        context: &mut Context,
+        _: MemberId,
+        mut sent: Message,
+    ) -> Option<Message> {
+        let ignored: MemberSet =
+            context.honest.iter().take(context.committee.max_faulty()).collect();
+        keep_lanes(&mut sent, MemberSet(!ignored.0));
+        Some(sent)
+    }
+}
+
 /// Sends honest members bundles that each open an incarnation, so that no allowance limits them (L4),
 /// and that never get a quorum. Their holders count them as load in flight (L6).
 #[derive(Default)]

@@ -70,10 +70,9 @@ fn known_issue_bundles_that_half_of_the_members_lack_depose_honest_leaders_under
     assert_nobody_deposed(&play(&scenario));
 }
 
-/// With no load that takes luck: few runs have it.
+/// With no load that would take luck, so it takes many runs to rule it out.
 #[test]
-#[should_panic(expected = "an honest leader was deposed")]
-fn known_issue_bundles_that_half_of_the_members_lack_sometimes_depose_a_leader_without_load() {
+fn bundles_that_half_of_the_members_lack_depose_no_leader_without_load() {
     let scenario = limited(300, 10, &[Halves, Abstain, FalseComplaints]);
     for shift in (1..=40).rev() {
         assert_nobody_deposed(&play(&Scenario { seed: shift << 40, ..scenario.clone() }));
@@ -101,4 +100,21 @@ fn bundles_that_never_get_a_quorum_do_not_hold_the_window_open() {
 #[test]
 fn bundles_that_never_get_a_quorum_leave_no_member_behind_during_an_overload() {
     assert_keeps(Promise::Liveness, &stranded_under_overload(), "a member was left behind");
+}
+
+/// Honest bundles then stay scarce, and wait for the budget to grow with the log (L12).
+#[test]
+fn withheld_acknowledgements_do_not_make_a_sudden_load_depose_a_leader() {
+    let attack =
+        "--members 13 --signature-us 2 --from-view 8 --attack false-complaints,ignore-lanes";
+    for load in [
+        "--rate 1 --scale 1 --flood 200 --flood-members 1 --flood-ms 200 --ms 1500",
+        "--rate 10 --flood 300 --flood-members 4 --ms 2000",
+    ] {
+        let experiment = Experiment::of(&format!("{attack} {load}"));
+        let outcome = play(&experiment.scenario());
+        assert_nobody_deposed(&outcome);
+        let flood = experiment.figures(&outcome).flood.unwrap();
+        assert!(flood.refused_permille == 0 && flood.most_ms < 1_000, "{flood}");
+    }
 }
