@@ -12,7 +12,7 @@ A bundle would have its verdict before it is ordered, and a slow member could sk
 `testing/model/src/verdicts.rs` has one lane of two cursors, each with a good bundle and a forged rival, and one block. The Byzantine members acknowledge and claim anything to anyone, and lead. The lane is theirs, or an honest member's. Honest members restart, and forget their checks and acknowledgements.
 No forgery may be found good, members must reach one verdict, and a good lane must lose nothing. From every state, the honest members alone must be able to reach the verdict on a committed block.
 
-RESULTS
+`larkspur-model verdicts --faulty 1 --restarts 1` keeps all four, for either owner. The tests run that and the rows below in five seconds.
 
 | without | what breaks |
 |---|---|
