@@ -13,7 +13,7 @@ A lane's checkers no longer depend on the block. They are its own member and the
 There is no queue of checks. When there is room for a group, the member picks again: committed blocks, other blocks, and then arrivals in the order of fair queueing. What f+1 others have claimed is not picked, so a slow member drops work without a rule for that.
 
 A lane could otherwise have members check without end what is never ordered: it sends a run of full bundles, and then has one small bundle of a later incarnation ordered, which frees its room (`abandoned-bundles`).
-So each lane has an account: signatures checked on arrival, less transactions committed. At the lane's limit, its bundles wait for their blocks.
+So each lane has an account: signatures checked on arrival, less transactions committed. At the lane's limit, its bundles wait for their blocks. With four attackers of 13 and 1,000 honest transactions a second, members checked 220 signatures for each of those in a run of 6 s, and 878 without the account.
 
 ## In the simulator
 
@@ -68,4 +68,4 @@ That is a function of the block, so members agree on it. A wrong forecast only w
 
 - `tuning.spare_checkers` is gone. Members that differed in it disagreed on how many check a lane.
 - A member no longer claims a block that it has sequenced before its own check ended. The test of relief (K4) had counted such claims, and now counts the signatures that the member checks.
-- A lane is barred (L4) for a forgery in a bundle that the mempool holds, or in a block whose bundles are all authentic. The planted bug `bar-for-made-up-bundles` leaves the second condition out.
+- A lane is barred (L4) for a forgery in a bundle that the mempool holds, or in a block whose bundles are all authentic. The planted bug `bar-for-made-up-bundles` bars it for any forgery.
