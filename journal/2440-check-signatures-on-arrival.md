@@ -66,6 +66,6 @@ That is a function of the block, so members agree on it. A wrong forecast only w
 
 ## What changed beside that
 
-- `tuning.spare_checkers` is gone. Members that differed in it disagreed on how many check a lane.
+- We removed `tuning.spare_checkers`, and put it back. The first release wrote it into every member's configuration, which then no longer opened, and with the number of checkers unchanged nobody gained by that. The campaigns now leave it unset.
 - A member no longer claims a block that it has sequenced before its own check ended. The test of relief (K4) had counted such claims, and now counts the signatures that the member checks.
 - A lane is barred (L4) for a forgery in a bundle that the mempool holds, or in a block whose bundles are all authentic. The planted bug `bar-for-made-up-bundles` bars it for any forgery.

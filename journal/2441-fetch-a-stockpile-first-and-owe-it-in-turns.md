@@ -31,7 +31,7 @@ Without an attack the rules cost nothing that we could measure. At 400,000 a sec
 
 ## Fetching must not feed on itself
 
-[On a full link](126-fetching-can-collapse-links-that-are-nearly-full.md) a copy only makes more bundles late. A bundle that no block names therefore has twice the grace, and the shorter one starts again when a block names it. So an honest bundle that is late is asked for when it was before, if its block comes within 50 ms.
+[On a full link](126-fetching-can-collapse-full-links.md) a copy only makes more bundles late. A bundle that no block names therefore has twice the grace, and the shorter one starts again when a block names it. So an honest bundle that is late is asked for when it was before, if its block comes within 50 ms.
 In four runs without attackers on full or nearly full links, rule 1 changed no figure and nothing more was served.
 
 These were trials of a line or two, and were not committed. The case is the fourth row above.

@@ -32,6 +32,9 @@ pub struct Tuning {
     pub timeout_ms: u64,
     /// How long a peer may go unheard, though asked, before it counts as silent.
     pub silence_ms: u64,
+    /// How many members beyond the f+1 needed check each transaction's signature. The default
+    /// follows how many members are up (K1).
+    pub spare_checkers: Option<usize>,
     /// The least that others have for their checks of a block, before this member steps in.
     pub check_grace_ms: u64,
 }
@@ -48,6 +51,7 @@ impl Default for Tuning {
             idle_ms: 1_000,
             timeout_ms: 500,
             silence_ms: 300,
+            spare_checkers: None,
             check_grace_ms: 35,
         }
     }

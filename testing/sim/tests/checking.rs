@@ -107,6 +107,13 @@ fn the_word_of_f_plus_one_checkers_is_enough() {
     assert_checkers(&played(&with_silent(0..5)), |_| ASKED);
 }
 
+#[test]
+fn without_spare_checkers_just_f_plus_one_members_check_a_lane() {
+    let mut scenario = busy_once_all_are_up();
+    scenario.tuning.spare_checkers = Some(0);
+    assert_checkers(&played(&scenario), |_| 10);
+}
+
 /// Each attacker forges in its own lane, and all of them say at once that every lane is good.
 #[test]
 fn the_false_claims_of_f_checkers_are_not_enough() {

@@ -65,7 +65,8 @@ impl Rows {
             true => LEAST_SPARE,
             false => LEAST_SPARE.max(needed * working.len().saturating_sub(quorum) / quorum),
         };
-        let with_spares = size.min(needed + spare);
+        let with_spares =
+            size.min(needed.saturating_add(cx.tuning.spare_checkers.unwrap_or(spare)));
         let checkers = if is_busy && !is_high { needed } else { with_spares };
         let relieved = if is_high { cx.relief.relieved(working) } else { MemberSet::default() };
         Self { me: cx.me, size, max_faulty, working, relieved, checkers, with_spares }
