@@ -260,6 +260,10 @@ These twenty decisions still shape the design. The sections after this one list 
 - [870](870-the-pipeline-on-31-machines.md) What 31 machines showed of cheap blocks and of the pipeline.
 - [1180](1180-the-release-on-separate-machines.md) The targets, attacks, a power cut and a full backlog, with a machine for each member.
 - [2440](2440-check-signatures-on-arrival.md) Signatures are checked when a bundle arrives, which saves 3 to 20 ms for as many checks. Fixed rows halved the rate of one busy lane, so its row still turns.
+- [2460](2460-a-thread-for-the-replica-and-one-pool.md) The replica has a thread, and checks a lower priority. On one full machine the result was mixed.
+- [2461](2461-frames-in-pieces.md) Frames travel in pieces, each a sign of life, and a member whose payloads are stuck gives up the lead.
+- [2462](2462-cubic-until-it-falls-behind.md) BBR costs 25 ms, and CUBIC collapses under loss, so each link changes when it must.
+- [2463](2463-a-budget-that-follows-the-uplinks-queue.md) Readers of the old log and posting share a budget that needs no setting.
 
 ## Testing
 

@@ -128,10 +128,7 @@ pub fn metered_channel(url: &str, meter: Meter) -> Result<Channel, ChannelError>
 async fn connect(uri: Uri, turn: usize) -> io::Result<TcpStream> {
     let port = uri.port_u16().unwrap_or(if uri.scheme_str() == Some("https") { 443 } else { 80 });
     let address = format!("{}:{port}", uri.host().unwrap_or_default());
-    let socket = dial::first_to_connect(&address, turn, TcpStream::connect).await?;
-    // Tuning fails only for a socket that is already broken, which its first use will show.
-    _ = crate::socket::tune(&socket);
-    Ok(socket)
+    dial::first_to_connect(&address, turn, crate::socket::connect).await
 }
 
 /// Whether [`channel`] accepts `url`, given a system with trusted roots.

@@ -1,6 +1,7 @@
 //! The wire contract between clients, members and the ledger: the messages, the error codes, and
 //! the transport that both ends are tuned for.
 
+pub mod budget;
 mod channel;
 mod code;
 pub mod dial;

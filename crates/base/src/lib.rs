@@ -42,6 +42,8 @@ pub struct Node<'a> {
     pub url: &'a str,
     /// A member's number and identity key. A follower has none.
     pub member: Option<(MemberId, SecretKey)>,
+    /// What limits its posts, where those could fill its uplink.
+    pub budget: larkspur_api::budget::Budget,
 }
 
 /// A node's handles. They are separate, because a ledger need not store the batches that it settles.

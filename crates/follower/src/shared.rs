@@ -99,7 +99,13 @@ impl Shared {
         if let Upstream::Servers(urls) = &config.upstream {
             options.follower_urls.clone_from(urls);
         }
-        let node = Node { committee, dir: data, url: &committee.file().ledger.url, member: None };
+        let node = Node {
+            committee,
+            dir: data,
+            url: &committee.file().ledger.url,
+            member: None,
+            budget: Default::default(),
+        };
         let Base { ledger, batches } = backend.connect(node)?;
         let (log, had_log) = (reader.clone(), reader.heights().is_some());
         archiving::record_first_start(&config, had_log)?;

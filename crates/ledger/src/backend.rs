@@ -30,6 +30,7 @@ impl Backend for StandInBackend {
 
     fn connect(&self, node: Node<'_>) -> Result<Base, ChannelError> {
         let mut ledger = StandIn::new(node.url, node.committee.clone())?.remembering(node.dir);
+        ledger.budget = node.budget;
         if let Some((member, identity)) = node.member {
             ledger = ledger.authenticated(member, identity);
         }

@@ -103,6 +103,8 @@ pub struct StandIn {
     received: Arc<Mutex<VecDeque<Digest>>>,
     /// The last one that the ledger has sent (G22g).
     challenge: Arc<Mutex<Challenge>>,
+    /// What limits its poster.
+    pub(crate) budget: larkspur_api::budget::Budget,
 }
 
 impl StandIn {
@@ -114,8 +116,8 @@ impl StandIn {
         let (epochs, seats) =
             (EpochsClient::new(shared), Seats::new(Seat { committee, member: None }));
         let seats = Arc::new(Mutex::new(seats));
-        let (bulk_calls, memory, received, challenge) = Default::default();
-        Ok(Self { seats, client, epochs, bulk, bulk_calls, memory, received, challenge })
+        let (bulk_calls, memory, received, challenge, budget) = Default::default();
+        Ok(Self { seats, client, epochs, bulk, bulk_calls, memory, received, challenge, budget })
     }
 
     /// Keeps its memory in a file in `dir`, and shows what that holds from the first call on (G22a).

@@ -125,6 +125,8 @@ impl Feed {
             let batch = (!encoding.headers_only).then(|| log.batch_bytes(height)).transpose()?;
             Ok(connection.hold(encoding.encode(&*log.certified(height)?, batch)))
         });
-        read.await
+        let batch = read.await?;
+        self.host.budget().spend(batch.len()).await;
+        Ok(batch)
     }
 }

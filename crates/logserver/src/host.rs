@@ -19,6 +19,11 @@ pub trait Host: Send + Sync + 'static {
     /// The limit on its feeds.
     fn feeds(&self) -> &Feeds;
 
+    /// What limits the feeds that are so far behind that they read from its disk.
+    fn budget(&self) -> larkspur_api::budget::Budget {
+        Default::default()
+    }
+
     /// The newest final round of the ledger that it knows.
     fn final_round(&self) -> Option<FinalRound>;
 

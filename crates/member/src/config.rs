@@ -19,6 +19,8 @@ use larkspur_proof::{Committee, MemberEntry, PublicKey};
 use larkspur_protocol::Tuning;
 use serde::{Deserialize, Serialize};
 
+use crate::PayloadCongestionControl;
+
 /// A member's settings, in TOML. An unknown key is an error, so that a misspelt one is noticed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -78,6 +80,9 @@ pub struct Config {
     /// Threads for the links to other members. Numbers of threads that are not set follow the
     /// machine's cores.
     pub link_threads: Option<NonZero<usize>>,
+    /// TCP's congestion control for the connections that carry transactions to other members.
+    #[serde(default, skip_serializing_if = "PayloadCongestionControl::is_auto")]
+    pub payload_congestion_control: PayloadCongestionControl,
     /// Addresses that replace those in the committee file, by a member's name, or by its number in
     /// the first file.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
@@ -240,6 +245,7 @@ impl Config {
             min_free_disk_mib: default_min_free_disk_mib(),
             warm_memory_mib: default_warm_memory_mib(),
             link_threads: None,
+            payload_congestion_control: PayloadCongestionControl::default(),
             dial: BTreeMap::new(),
             tls: None,
             clients: Clients::default(),

@@ -3,6 +3,7 @@
 
 use std::sync::Arc;
 
+use larkspur_api::budget::Budget;
 use larkspur_proof::{Committee, MemberSet};
 use parking_lot::Mutex;
 use tokio::{
@@ -33,6 +34,7 @@ pub struct Connector {
     pub port: Port,
     pub runtime: Handle,
     pub pool: Pool,
+    pub budget: Budget,
     pub pinned: Arc<Committee>,
     pub settings: watch::Receiver<Config>,
     pub metrics: Arc<Metrics>,
@@ -73,7 +75,7 @@ impl Connector {
             Some((_, other)) => other.tasks.cancel(),
             None => {}
         }
-        let Self { port, pool, pinned, settings, metrics, .. } = self;
+        let Self { port, pool, budget, pinned, settings, metrics, .. } = self;
         let (input_sender, inputs) = mpsc::channel(WAITING_MESSAGES * (committee.size() + 1));
         let tasks = Tasks::on(&self.runtime);
         let context = Context {
@@ -84,6 +86,7 @@ impl Connector {
             settings,
             inputs: &input_sender,
             pool,
+            budget,
             metrics,
         };
         Connected { links: Links::start(port, &tasks, &context), inputs, input_sender, tasks }

@@ -41,7 +41,7 @@ pub use engine::Engine;
 pub use informed::Informed;
 pub use keys::{KeyRing, Keys, Seat};
 pub use larkspur_store::key_file::KeysError;
-pub use links::tls_endpoints;
+pub use links::{PayloadCongestionControl, tls_endpoints};
 pub use metrics::QueueTimes;
 pub use pool::Pool;
 pub use reload::ReloadError;

@@ -63,6 +63,7 @@ pub(super) fn second_listener(first: &Socket) -> io::Result<Socket> {
     if address.domain() == Domain::IPV6 {
         second.set_only_v6(first.only_v6()?)?;
     }
+    crate::socket::tune(&second)?;
     second.set_nonblocking(true)?;
     second.set_reuse_address(true)?;
     second.set_reuse_port(true)?;

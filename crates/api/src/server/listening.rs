@@ -63,6 +63,7 @@ impl Listening {
 }
 
 fn listen_twice(first: Socket) -> Vec<Socket> {
+    _ = crate::socket::tune(&first);
     _ = first.listen(BACKLOG as i32);
     let second = second_listener(&first)
         .inspect_err(|error| tracing::warn!(%error, "cannot listen twice on one port"));

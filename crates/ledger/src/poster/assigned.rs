@@ -9,7 +9,7 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-use super::{Poster, Source, read};
+use super::{Poster, Source, read_paced};
 use crate::StandIn;
 
 /// A member pauses for n times this between asks, so the ledger gets at most 500 a second.
@@ -84,7 +84,7 @@ async fn post(
     mut heights: Range<Height>,
 ) -> Result<(), Refusal> {
     while !heights.is_empty() {
-        let batches = read(source.clone(), heights.clone(), Batch::MAX_BYTES / 2).await?;
+        let batches = read_paced(&ledger, &source, heights.clone(), Batch::MAX_BYTES / 2).await?;
         if batches.is_empty() {
             break;
         }

@@ -1,8 +1,9 @@
 //! When a stream tells its client that this member still works.
 //!
-//! A heartbeat says that the replica is running, and has just heard from f other members. So a
-//! member that is frozen, or cut off with up to f-1 others, falls silent, and one that only waits for
-//! a new leader does not. A stream sends them only while it owes an answer: an idle one costs nothing.
+//! A heartbeat says that the replica is running, and has just heard from f other members that
+//! read its payloads. So a member that is frozen, or cut off with up to f-1 others, falls silent, and
+//! one that only waits for a new leader does not. A stream sends them only while it owes an answer:
+//! an idle one costs nothing.
 
 use std::{
     sync::atomic::{AtomicU64, Ordering::Relaxed},

@@ -2,6 +2,7 @@
 
 use std::{
     io,
+    os::fd::AsFd,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -9,42 +10,31 @@ use std::{
     time::Duration,
 };
 
-use futures::{FutureExt, future::BoxFuture};
-use larkspur_proof::{MemberId, codec::Codec};
-use larkspur_protocol::{Event, Message};
+use larkspur_proof::MemberId;
+use larkspur_protocol::Event;
+use parking_lot::Mutex;
 use tokio::{
-    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
-    sync::{Semaphore, mpsc},
+    io::{AsyncRead, AsyncWrite, AsyncWriteExt},
+    sync::mpsc,
     time::sleep,
 };
 
 use super::{
     channel::Channel,
+    congestion::{PayloadCongestionControl, Switch},
     gate::Gate,
-    handshake::{Stream, Streams},
+    handshake::Streams,
     meter::{Meter, Wasteful},
-    queue::{Frame, Queue},
+    queue::Queue,
+    reader::{Reader, Silence, Unfinished},
+    vitals::Vitals,
+    wire::{Header, Signal},
 };
-use crate::{
-    input::Input,
-    metrics::Metrics,
-    pool::{Pool, Work},
-};
+use crate::{input::Input, metrics::Metrics, pool::Pool};
 
 /// How often a quiet channel shows that it is alive, and after how many misses it counts as dead.
 const HEARTBEAT: Duration = Duration::from_secs(2);
 const MISSED_HEARTBEATS: u32 = 3;
-/// The messages of one channel may take as much as its longest frame while they wait for the replica,
-/// and be this many. Beyond that the channel is not read, so a flood holds up only its sender.
-pub const WAITING_MESSAGES: usize = 128;
-/// Heartbeats take no tokens, as the replica never sees them. So each takes this long instead.
-const HEARTBEAT_PAUSE: Duration = Duration::from_millis(1);
-/// After decoding this much, a channel lets the other one have a turn.
-const TURN_BYTES: usize = 64 << 10;
-/// A larger message takes so long to hash that it is decoded in the pool.
-const INLINE_DECODE_BYTES: usize = 16 << 10;
-/// No bundle is longer. A buffer starts with up to this much.
-const BUFFER_BYTES: usize = 512 << 10;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Broken {
@@ -62,49 +52,43 @@ pub enum Broken {
     Banned,
 }
 
-/// The frame that one channel is reading. It outlives the link, so that a peer which ends the link,
-/// or replaces it, still answers for what it has sent.
-#[derive(Default)]
-pub struct Unfinished {
-    /// How much has been read. The replica has not seen it, and so has taken no tokens.
-    bytes: usize,
-    decoding: Option<BoxFuture<'static, Result<Message, larkspur_proof::Error>>>,
-    /// TLS rules out damage on the way, and the greeting another version. So the peer is to blame.
-    is_garbled: bool,
-}
-
-impl Unfinished {
-    async fn decode(&mut self, pool: &Pool, bytes: Vec<u8>) -> Result<Message, Broken> {
-        if bytes.len() <= INLINE_DECODE_BYTES {
-            return Ok(Message::from_bytes(bytes)?);
-        }
-        let work = if bytes.len() <= BUFFER_BYTES { Work::Decode } else { Work::DecodeBulk };
-        let decoded =
-            self.decoding.insert(pool.run(work, || Message::from_bytes(bytes)).boxed()).await;
-        self.decoding = None;
-        Ok(decoded?)
-    }
-}
+pub type Ended = Result<std::convert::Infallible, Broken>;
 
 /// This member's side of its links to one peer, one after another.
 pub struct Link {
     pub peer: MemberId,
     pub queue: Arc<Queue>,
     pub gate: Arc<Gate>,
+    pub vitals: Arc<Mutex<Vitals>>,
+    pub payload_congestion_control: PayloadCongestionControl,
     pub inputs: mpsc::Sender<Input>,
     pub pool: Pool,
     pub metrics: Arc<Metrics>,
 }
 
 impl Link {
+    /// Forgets the last link. While there is none, what is sent is dropped.
+    pub fn reset(&self, is_up: bool) {
+        self.queue.reset(false);
+        *self.vitals.lock() = Vitals::default();
+        self.queue.reset(is_up);
+    }
+
     /// Runs until either channel breaks, and then closes both. However it ends, `unfinished` must
     /// then go to [`Self::account_for`].
-    pub async fn run(&self, [control, bulk]: Streams, unfinished: &mut [Unfinished; 2]) -> Broken {
-        let [of_control, of_bulk] = unfinished;
+    pub async fn run(&self, streams: Streams, unfinished: &mut [Unfinished; 2]) -> Broken {
+        let [control, payload] = streams.map(|stream| (stream.get_ref().0.meter(), stream));
+        let [of_control, of_payload] = unfinished;
+        // Only now, as the port cannot tell the two connections apart before their greetings.
+        self.vitals.lock().switch =
+            match payload.1.get_ref().0.socket().as_fd().try_clone_to_owned() {
+                Ok(socket) => Switch::start(self.payload_congestion_control, socket),
+                Err(error) => return error.into(),
+            };
         let Err(broken) = tokio::select! {
             biased;
             ended = self.run_channel(Channel::Control, control, of_control) => ended,
-            ended = self.run_channel(Channel::Bulk, bulk, of_bulk) => ended,
+            ended = self.run_channel(Channel::Payload, payload, of_payload) => ended,
             () = self.gate.banned() => Err(Broken::Banned),
         };
         match broken {
@@ -114,7 +98,7 @@ impl Link {
         }
     }
 
-    /// Tells the replica of a frame that never reached it. The next link waits for this, so a peer
+    /// Tells the replica of frames that never reached it. The next link waits for this, so a peer
     /// has at most one frame of each channel being decoded.
     pub async fn account_for(&self, Unfinished { bytes, decoding, mut is_garbled }: Unfinished) {
         if let Some(decoding) = decoding {
@@ -127,17 +111,22 @@ impl Link {
         }
     }
 
-    async fn run_channel(&self, channel: Channel, stream: Stream, frame: &mut Unfinished) -> Ended {
-        let meter = stream.get_ref().0.meter();
-        let (reader, writer) = tokio::io::split(stream);
-        let (heard, spoke) = (AtomicBool::new(false), AtomicBool::new(false));
+    pub async fn run_channel(
+        &self,
+        channel: Channel,
+        (meter, stream): (Meter, impl AsyncRead + AsyncWrite),
+        unfinished: &mut Unfinished,
+    ) -> Ended {
+        let (stream, writer) = tokio::io::split(stream);
+        let (silence, spoke) = (&Silence::default(), AtomicBool::new(false));
+        let reader = Reader { link: self, channel, stream, meter, silence, unfinished };
         let Err(broken) = tokio::select! {
             biased;
             ended = self.write(channel, writer, &spoke) => ended,
-            ended = self.read(channel, reader, &meter, &heard, frame) => ended,
-            ended = self.watch(channel, &heard, &spoke) => ended,
+            ended = reader.run() => ended,
+            ended = self.watch(channel, silence, &spoke) => ended,
         };
-        frame.is_garbled = match &broken {
+        unfinished.is_garbled = match &broken {
             Broken::Io(error) => error.get_ref().is_some_and(|cause| cause.is::<Wasteful>()),
             broken => matches!(broken, Broken::Malformed(_)),
         };
@@ -152,108 +141,32 @@ impl Link {
     ) -> Ended {
         let mut buffer = Vec::new();
         loop {
-            let frames = self.queue.take(channel, &mut buffer).await.ok_or(Broken::Overflow)?;
+            let taken = self.queue.take(channel, &mut buffer).await.ok_or(Broken::Overflow)?;
+            match channel {
+                Channel::Payload => self.vitals.lock().on_sent(taken.pieces),
+                Channel::Control => {
+                    let read_count = self.vitals.lock().take_read_count();
+                    buffer
+                        .extend(read_count.into_iter().flat_map(|it| Header::Signal(it).encode()));
+                }
+            }
             writer.write_all(&buffer).await?;
             writer.flush().await?;
             spoke.store(true, Relaxed);
-            self.metrics.sent(frames, buffer.len());
+            self.metrics.sent(taken.frames, buffer.len());
             buffer.clear();
-            buffer.shrink_to(BUFFER_BYTES);
         }
     }
 
-    async fn read(
-        &self,
-        channel: Channel,
-        mut reader: impl AsyncRead + Unpin,
-        meter: &Meter,
-        heard: &AtomicBool,
-        frame: &mut Unfinished,
-    ) -> Ended {
-        let max_bytes = channel.max_frame_bytes();
-        let room = Arc::new(Semaphore::new(max_bytes));
-        let mut turn_bytes = 0;
+    async fn watch(&self, channel: Channel, silence: &Silence, spoke: &AtomicBool) -> Ended {
         loop {
-            self.gate.readable().await;
-            let length = reader.read_u32().await? as usize;
-            meter.on_frame();
-            heard.store(true, Relaxed);
-            if length > max_bytes {
-                return Err(larkspur_proof::Error::Malformed("too long").into());
-            }
-            if length == 0 {
-                sleep(HEARTBEAT_PAUSE).await;
-                continue;
-            }
-            let share = length.max(max_bytes / WAITING_MESSAGES) as u32;
-            let room = room.clone().acquire_many_owned(share).await.map_err(io::Error::other)?;
-            let mut bytes = Vec::new();
-            let on_read = |count| {
-                meter.on_contents(count);
-                frame.bytes += count;
-            };
-            read_frame(&mut reader, length, &mut bytes, on_read).await?;
-            self.metrics.peer_received_bytes.inc_by(length as u64);
-            let message = frame.decode(&self.pool, bytes).await?;
-            let input = Input::holding(room, Event::Message(self.peer, message));
-            self.inputs
-                .send(input)
-                .await
-                .map_err(|_| io::Error::other("the member has stopped"))?;
-            frame.bytes = 0;
-            turn_bytes += length;
-            if turn_bytes >= TURN_BYTES {
-                turn_bytes = 0;
-                tokio::task::yield_now().await;
-            }
-        }
-    }
-
-    async fn watch(&self, channel: Channel, heard: &AtomicBool, spoke: &AtomicBool) -> Ended {
-        let mut missed = 0;
-        while missed < MISSED_HEARTBEATS {
             sleep(HEARTBEAT).await;
-            missed = if heard.swap(false, Relaxed) { 0 } else { missed + 1 };
+            if silence.tick() >= MISSED_HEARTBEATS {
+                return Err(Broken::Silent);
+            }
             if !spoke.swap(false, Relaxed) {
-                self.queue.push(Frame::heartbeat(channel));
+                self.queue.signal(channel, Signal::Heartbeat);
             }
         }
-        Err(Broken::Silent)
-    }
-}
-
-type Ended = Result<std::convert::Infallible, Broken>;
-
-/// Reads `length` bytes. Memory follows the bytes that arrive, and not the length that was claimed.
-async fn read_frame(
-    mut reader: impl AsyncRead + Unpin,
-    length: usize,
-    bytes: &mut Vec<u8>,
-    mut on_read: impl FnMut(usize),
-) -> io::Result<()> {
-    while bytes.len() < length {
-        if bytes.len() == bytes.capacity() {
-            bytes.reserve_exact(bytes.len().max(BUFFER_BYTES).min(length - bytes.len()));
-        }
-        let part = (length - bytes.len()).min(Meter::MAX_READ_BYTES);
-        match (&mut reader).take(part as u64).read_buf(bytes).await? {
-            0 => return Err(io::ErrorKind::UnexpectedEof.into()),
-            count => on_read(count),
-        }
-    }
-    Ok(())
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[tokio::test]
-    async fn a_frame_takes_memory_only_as_its_bytes_arrive() {
-        let (sent, mut half, mut whole) = (vec![7; 1_500_000], Vec::new(), Vec::new());
-        read_frame(&sent[..], Message::MAX_BYTES, &mut half, drop).await.unwrap_err();
-        assert!(half.capacity() <= 2 * sent.len());
-        read_frame(&sent[..], sent.len() - 1, &mut whole, drop).await.unwrap();
-        assert_eq!((whole.len(), whole.capacity()), (sent.len() - 1, sent.len() - 1));
     }
 }

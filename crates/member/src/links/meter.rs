@@ -20,10 +20,10 @@ use tokio::{
 
 /// rustls alone would read 4 KiB at a time.
 const READ_BUFFER_BYTES: usize = 64 << 10;
-/// How far TLS may read ahead of the frames. It needs room for one read, and two records of 16 KiB.
+/// How far TLS may read ahead of the frames. It needs room for one piece, and two records of 16 KiB.
 const MAX_CREDIT_BYTES: usize = 128 << 10;
-/// What a frame earns beside its contents. Its length takes 4 bytes, and a record of its own 22.
-const FRAME_BYTES: usize = 64;
+/// What a piece or a signal earns beside its contents. Its header takes 4 bytes, and a record of its own 22.
+const HEADER_BYTES: usize = 64;
 /// Contents earn one byte more for this many. A member's full records need one for 744.
 const CONTENTS_PER_EXTRA_BYTE: usize = 8;
 
@@ -35,12 +35,15 @@ pub struct Wasteful;
 #[derive(Clone)]
 pub struct Meter(Arc<AtomicUsize>);
 
-impl Meter {
-    /// The most to ask of TLS at once, since what it reads is credited only when it returns.
-    pub const MAX_READ_BYTES: usize = MAX_CREDIT_BYTES / 4;
+impl Default for Meter {
+    fn default() -> Self {
+        Self(Arc::new(MAX_CREDIT_BYTES.into()))
+    }
+}
 
-    pub fn on_frame(&self) {
-        self.credit(FRAME_BYTES);
+impl Meter {
+    pub fn on_header(&self) {
+        self.credit(HEADER_BYTES);
     }
 
     pub fn on_contents(&self, bytes: usize) {
@@ -65,12 +68,16 @@ pub struct MeteredSocket {
 
 impl MeteredSocket {
     pub fn new(socket: TcpStream) -> Self {
-        let meter = Meter(Arc::new(MAX_CREDIT_BYTES.into()));
+        let meter = Meter::default();
         Self { socket: BufReader::with_capacity(READ_BUFFER_BYTES, socket), meter }
     }
 
     pub fn meter(&self) -> Meter {
         self.meter.clone()
+    }
+
+    pub fn socket(&self) -> &TcpStream {
+        self.socket.get_ref()
     }
 
     pub fn socket_mut(&mut self) -> &mut TcpStream {

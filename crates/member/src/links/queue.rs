@@ -2,46 +2,88 @@
 
 use std::collections::VecDeque;
 
-use bytes::Bytes;
-use larkspur_proof::codec::{self, Codec};
+use bytes::{Buf, Bytes};
+use larkspur_proof::codec::Codec;
 use larkspur_protocol::Message;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use super::channel::Channel;
+use super::{
+    channel::Channel,
+    wire::{Class, Header, PIECE_BYTES, Signal},
+};
 
-/// Once this much has been taken for one write, the rest waits for the next.
-const WRITE_BYTES: usize = 128 << 10;
+/// Once this much has been taken for one write, the rest waits for the next. TLS takes no more at once.
+const WRITE_BYTES: usize = 64 << 10;
 
-/// An encoded message behind its length. One is shared by all the peers that it goes to.
+/// An encoded message. One is shared by all the peers that it goes to.
 #[derive(Clone)]
 pub struct Frame {
     bytes: Bytes,
     channel: Channel,
+    class: Class,
 }
 
 impl Frame {
     pub fn of(message: &Message) -> Self {
-        Self::new(Channel::of(message), |out| message.write(out))
+        let mut bytes = Vec::with_capacity(160);
+        message.write(&mut bytes);
+        let (channel, class) = (Channel::of(message), Class::of(message, bytes.len()));
+        Self { bytes: bytes.into(), channel, class }
     }
 
     /// A [`Message::Batch`], from the batch's encoding.
     pub fn of_batch(batch: &[u8]) -> Self {
-        Self::new(Channel::Bulk, |out| Message::write_batch(batch, out))
+        let mut bytes = Vec::with_capacity(batch.len() + 1);
+        Message::write_batch(batch, &mut bytes);
+        Self { bytes: bytes.into(), channel: Channel::Payload, class: Class::Bulk }
+    }
+}
+
+/// What has been taken for one write.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Taken {
+    pub pieces: usize,
+    /// Those of the pieces that end a frame.
+    pub frames: usize,
+}
+
+/// What waits for one channel.
+#[derive(Default)]
+struct Outgoing {
+    signals: Vec<u8>,
+    /// By class. The first of each may have been sent in part.
+    frames: [VecDeque<Bytes>; 2],
+}
+
+impl Outgoing {
+    /// Moves the next piece of a class to `out`, and returns its length.
+    fn take_piece(&mut self, class: Class, out: &mut Vec<u8>, taken: &mut Taken) -> Option<usize> {
+        let frames = &mut self.frames[class as usize];
+        let frame = frames.front_mut()?;
+        let length = frame.len().min(PIECE_BYTES);
+        out.extend(Header::Piece { class, left: frame.len() }.encode());
+        out.extend_from_slice(&frame[..length]);
+        frame.advance(length);
+        taken.pieces += 1;
+        taken.frames += usize::from(frames.pop_front_if(|frame| frame.is_empty()).is_some());
+        Some(length)
     }
 
-    /// Says nothing, and shows that a channel is alive.
-    pub fn heartbeat(channel: Channel) -> Self {
-        Self::new(channel, |_| ())
-    }
-
-    fn new(channel: Channel, write: impl FnOnce(&mut Vec<u8>)) -> Self {
-        let mut bytes = Vec::with_capacity(160);
-        0u32.write(&mut bytes);
-        write(&mut bytes);
-        let length = codec::length(bytes.len() - 4);
-        bytes[..4].copy_from_slice(&length.to_be_bytes());
-        Self { bytes: bytes.into(), channel }
+    /// Fills one write, and returns how many of the waiting bytes that took. Urgent pieces go first.
+    /// A bulk piece goes with every write all the same, as the peer ends a link whose frame stands still.
+    fn take(&mut self, out: &mut Vec<u8>, taken: &mut Taken) -> usize {
+        let mut bytes = self.signals.len();
+        out.append(&mut self.signals);
+        for class in [Class::Urgent, Class::Bulk] {
+            while let Some(length) = self.take_piece(class, out, taken) {
+                bytes += length;
+                if out.len() >= WRITE_BYTES {
+                    break;
+                }
+            }
+        }
+        bytes
     }
 }
 
@@ -49,7 +91,7 @@ impl Frame {
 struct State {
     is_open: bool,
     /// By channel.
-    frames: [VecDeque<Bytes>; 2],
+    outgoing: [Outgoing; 2],
     bytes: usize,
 }
 
@@ -72,18 +114,29 @@ impl Queue {
 
     /// At the bound the queue closes, which breaks the link: the peer then knows to catch up,
     /// whereas a message dropped from a live link would be missed in silence.
-    pub fn push(&self, frame: Frame) {
+    pub fn push(&self, Frame { bytes, channel, class }: Frame) {
+        self.add(channel, bytes.len(), |it| it.frames[class as usize].push_back(bytes));
+    }
+
+    /// A signal goes ahead of all frames.
+    pub(super) fn signal(&self, channel: Channel, signal: Signal) {
+        let word = Header::Signal(signal).encode();
+        self.add(channel, word.len(), |it| it.signals.extend(word));
+    }
+
+    fn add(&self, channel: Channel, bytes: usize, add: impl FnOnce(&mut Outgoing)) {
         let mut state = self.state.lock();
         if !state.is_open {
             return;
         }
-        state.bytes += frame.bytes.len();
+        state.bytes += bytes;
         if state.bytes > self.limit_bytes {
             *state = State::default();
             self.changed.iter().for_each(Notify::notify_one);
         } else {
-            state.frames[frame.channel.index()].push_back(frame.bytes);
-            self.changed[frame.channel.index()].notify_one();
+            add(&mut state.outgoing[channel.index()]);
+            drop(state);
+            self.changed[channel.index()].notify_one();
         }
     }
 
@@ -95,26 +148,56 @@ impl Queue {
         self.state.lock().bytes
     }
 
-    /// Waits for frames of one channel, and moves them to `out`. Returns how many, or `None` once
-    /// the queue has closed.
-    pub async fn take(&self, channel: Channel, out: &mut Vec<u8>) -> Option<usize> {
+    /// Waits for something to write to one channel, and moves it to `out`, which must be empty.
+    /// `None` once the queue has closed.
+    pub(super) async fn take(&self, channel: Channel, out: &mut Vec<u8>) -> Option<Taken> {
         loop {
-            match self.take_now(channel, out)? {
-                0 => self.changed[channel.index()].notified().await,
-                frames => return Some(frames),
+            let taken = self.take_now(channel, out)?;
+            if !out.is_empty() {
+                return Some(taken);
             }
+            self.changed[channel.index()].notified().await;
         }
     }
 
-    fn take_now(&self, channel: Channel, out: &mut Vec<u8>) -> Option<usize> {
-        let (mut state, mut frames) = (self.state.lock(), 0);
-        while out.len() < WRITE_BYTES
-            && let Some(frame) = state.frames[channel.index()].pop_front()
-        {
-            out.extend_from_slice(&frame);
-            state.bytes -= frame.len();
-            frames += 1;
+    fn take_now(&self, channel: Channel, out: &mut Vec<u8>) -> Option<Taken> {
+        let (mut state, mut taken) = (self.state.lock(), Taken::default());
+        state.bytes -= state.outgoing[channel.index()].take(out, &mut taken);
+        state.is_open.then_some(taken)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn frame(class: Class, bytes: usize) -> Frame {
+        Frame { bytes: vec![0; bytes].into(), channel: Channel::Payload, class }
+    }
+
+    /// The class of each piece of the next write.
+    fn next_write(queue: &Queue) -> Vec<Class> {
+        let (mut out, mut classes) = (Vec::new(), Vec::new());
+        queue.take_now(Channel::Payload, &mut out).unwrap();
+        let mut out = &out[..];
+        while !out.is_empty() {
+            let Ok(Header::Piece { class, left }) = Header::decode(out.get_u32()) else { panic!() };
+            out.advance(left.min(PIECE_BYTES));
+            classes.push(class);
         }
-        state.is_open.then_some(frames)
+        classes
+    }
+
+    #[test]
+    fn urgent_frames_pass_a_bulk_one_and_never_stop_it() {
+        use Class::{Bulk, Urgent};
+        let queue = Queue::new(usize::MAX);
+        queue.reset(true);
+        queue.push(frame(Bulk, 6 * PIECE_BYTES + 1));
+        assert_eq!(next_write(&queue), [Bulk; 4]);
+        queue.push(frame(Urgent, 5 * PIECE_BYTES));
+        assert_eq!(next_write(&queue), [Urgent, Urgent, Urgent, Urgent, Bulk]);
+        assert_eq!(next_write(&queue), [Urgent, Bulk, Bulk]);
+        assert_eq!((next_write(&queue), queue.waiting_bytes()), (vec![], 0));
     }
 }

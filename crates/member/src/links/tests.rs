@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use larkspur_proof::{Signature, fixtures::Fixture};
+use larkspur_proof::{Signature, codec::Codec, fixtures::Fixture};
 use larkspur_protocol::{Bundle, Cursor, Rank};
 use prometheus_client::registry::Registry;
 use tokio::{
@@ -13,7 +13,12 @@ use tokio::{
     time::timeout,
 };
 
-use super::{handshake::Hello, *};
+use super::{
+    handshake::Hello,
+    link::Broken,
+    wire::{Class, Header, PIECE_BYTES, Signal},
+    *,
+};
 use crate::pool::{
     Work,
     tests::{occupy, pool},
@@ -42,7 +47,7 @@ impl End {
         let settings = &watch::channel(Config { dial, ..Config::new(proxy, proxy, proxy) }).1;
         let (sender, inputs) = mpsc::channel(WAITING_MESSAGES);
         let metrics = &Arc::new(Metrics::new(&mut Registry::default()));
-        let pool = &pool(4);
+        let (pool, budget) = (&pool(4), &Budget::default());
         let context = Context {
             committee,
             pinned: committee,
@@ -51,6 +56,7 @@ impl End {
             settings,
             inputs: &sender,
             pool,
+            budget,
             metrics,
         };
         let port = Port::open(listener);
@@ -58,8 +64,18 @@ impl End {
         Self { links, _port: port, inputs, pool: pool.clone(), metrics: metrics.clone() }
     }
 
-    async fn next(&mut self) -> Input {
+    async fn next_of_any_kind(&mut self) -> Input {
         timeout(DEADLINE, self.inputs.recv()).await.unwrap().unwrap()
+    }
+
+    /// Passes over the monitor's reports, which come by the clock.
+    async fn next(&mut self) -> Input {
+        loop {
+            let input = self.next_of_any_kind().await;
+            if !matches!(input.event, Event::Stuck(_)) {
+                return input;
+            }
+        }
     }
 
     async fn expect_vote(&mut self) {
@@ -129,15 +145,23 @@ async fn a_vote_passes_a_stuck_bulk_transfer() {
 }
 
 #[tokio::test]
+async fn the_replica_is_told_of_a_stuck_transfer_while_the_link_is_still_up() {
+    let (mut caller, _answerer, proxy) = linked().await;
+    stall_a_transfer(&caller, &proxy).await;
+    let event = caller.next_of_any_kind().await.event;
+    assert!(matches!(event, Event::Stuck(peers) if Vec::from_iter(peers.iter()) == [ANSWERER]));
+}
+
+#[tokio::test]
 async fn a_vote_passes_bulk_messages_that_wait_for_the_replica() {
     let (caller, mut answerer, _proxy) = linked().await;
     let empty = Bundle::new(CALLER, Cursor::default(), &[], |_| Signature([0; 64]));
     let bulk = Message::Bundle(Arc::new(empty));
-    for _ in 0..2 * link::WAITING_MESSAGES {
+    for _ in 0..2 * reader::WAITING_MESSAGES {
         caller.links.send(Recipient::All, &bulk);
     }
     let mut unhandled = Vec::new();
-    while unhandled.len() < link::WAITING_MESSAGES {
+    while unhandled.len() < reader::WAITING_MESSAGES {
         unhandled.push(answerer.next().await);
     }
     caller.links.send(Recipient::All, &vote());
@@ -212,10 +236,7 @@ async fn a_handshake_takes_no_time_from_the_thread_of_the_links() {
 async fn a_peer_is_dialled_often_while_it_may_be_restarting_and_seldom_later() {
     let keys = Keys::from_seeds(Fixture::seed(CALLER.0), Fixture::seed(CALLER.0));
     let handshaker = Arc::new(Handshaker::new(Fixture::new(4).committee, &keys));
-    let (queue, metrics) = (Arc::new(Queue::new(0)), Metrics::new(&mut Registry::default()));
-    let (inputs, gate) = (mpsc::channel(1).0, Arc::default());
-    let link =
-        Link { peer: ANSWERER, queue, gate, inputs, pool: pool(1), metrics: Arc::new(metrics) };
+    let (link, _inputs) = lone_link();
     let (began, attempts) = (Instant::now(), std::cell::RefCell::new(Vec::new()));
     let address = || {
         attempts.borrow_mut().push(began.elapsed().as_secs());
@@ -259,9 +280,8 @@ impl Hostile {
 async fn a_peer_that_puts_one_byte_in_each_tls_record_is_blamed() {
     let mut hostile = Hostile::new().await;
     let [_control, mut bulk] = hostile.link().await;
-    bulk.write_u32(1 << 20).await.unwrap();
-    for _ in 0..20_000 {
-        _ = bulk.write_u8(0).await;
+    for &byte in &pieces(Class::Urgent, &vec![0; 1 << 20])[..20_000] {
+        _ = bulk.write_u8(byte).await;
     }
     _ = bulk.flush().await;
     assert!(matches!(hostile.verdict().await, Event::Garbled(CALLER)));
@@ -286,8 +306,8 @@ async fn the_smallest_messages_may_each_have_a_tls_record() {
 async fn a_frame_that_never_ends_takes_tokens() {
     let mut hostile = Hostile::new().await;
     let [_control, mut bulk] = hostile.link().await;
-    bulk.write_u32(2 << 20).await.unwrap();
-    bulk.write_all(&vec![0; 1 << 20]).await.unwrap();
+    let frame = pieces(Class::Bulk, &vec![0; 2 << 20]);
+    bulk.write_all(&frame[..frame.len() / 2]).await.unwrap();
     bulk.shutdown().await.unwrap();
     assert!(matches!(hostile.verdict().await, Event::Discarded(CALLER, bytes) if bytes == 1 << 20));
 }
@@ -297,8 +317,7 @@ async fn a_peer_that_ends_its_link_while_its_frame_is_decoded_is_still_blamed() 
     let mut hostile = Hostile::new().await;
     let [control, mut bulk] = hostile.link().await;
     let release = [Work::Decode, Work::DecodeBulk].map(|it| occupy(&hostile.answerer.pool, it));
-    bulk.write_u32(1 << 20).await.unwrap();
-    bulk.write_all(&vec![0xff; 1 << 20]).await.unwrap();
+    bulk.write_all(&pieces(Class::Bulk, &vec![0xff; 1 << 20])).await.unwrap();
     bulk.flush().await.unwrap();
     while hostile.answerer.metrics.peer_received_bytes.get() == 0 {
         sleep(Duration::from_millis(1)).await;
@@ -307,4 +326,96 @@ async fn a_peer_that_ends_its_link_while_its_frame_is_decoded_is_still_blamed() 
     assert!(matches!(hostile.answerer.next().await.event, Event::LinkDown(CALLER)));
     drop(release);
     assert!(matches!(hostile.answerer.next().await.event, Event::Garbled(CALLER)));
+}
+
+fn pieces(class: Class, frame: &[u8]) -> Vec<u8> {
+    let piece = |(nth, piece): (usize, &[u8])| {
+        [&Header::Piece { class, left: frame.len() - nth * PIECE_BYTES }.encode(), piece].concat()
+    };
+    frame.chunks(PIECE_BYTES).enumerate().flat_map(piece).collect()
+}
+
+fn lone_link() -> (Link, mpsc::Receiver<Input>) {
+    let (inputs, received) = mpsc::channel(WAITING_MESSAGES);
+    let link = Link {
+        peer: ANSWERER,
+        queue: Arc::new(Queue::new(usize::MAX)),
+        gate: Arc::default(),
+        vitals: Arc::default(),
+        payload_congestion_control: PayloadCongestionControl::Auto,
+        inputs,
+        pool: pool(1),
+        metrics: Arc::new(Metrics::new(&mut Registry::default())),
+    };
+    link.reset(true);
+    (link, received)
+}
+
+/// Sends each item on a payload connection, with a pause after each, and then closes it. Returns what the
+/// replica got, and why and when the link ended.
+async fn play(items: &[&[u8]], pause: Duration) -> (Vec<Message>, Broken, Duration) {
+    let ((link, mut inputs), (mut far, near)) = (lone_link(), tokio::io::duplex(1 << 20));
+    let (began, mut unfinished) = (Instant::now(), Default::default());
+    let send = async {
+        for item in items {
+            far.write_all(item).await.unwrap();
+            sleep(pause).await;
+        }
+        far.shutdown().await.unwrap();
+        std::future::pending().await
+    };
+    let Err(broken) = tokio::select! {
+        ended = link.run_channel(Channel::Payload, (Default::default(), near), &mut unfinished) => ended,
+        never = send => never,
+    };
+    let messages = std::iter::from_fn(|| match inputs.try_recv().ok()?.event {
+        Event::Message(_, message) => Some(message),
+        _ => None,
+    });
+    (messages.collect(), broken, began.elapsed())
+}
+
+const WHOLE_PIECE: usize = 4 + PIECE_BYTES;
+
+#[tokio::test]
+async fn an_urgent_frame_is_delivered_from_between_the_pieces_of_a_bulk_one() {
+    let fixture = Fixture::new(4);
+    let transactions = Vec::from_iter((0..400).map(|it| fixture.transaction(0, it)));
+    let long =
+        Message::Bundle(Arc::new(Bundle::new(CALLER, Cursor::default(), &transactions, |_| {
+            Signature([0; 64])
+        })));
+    let (bulk, urgent) =
+        (pieces(Class::Bulk, &long.to_bytes()), pieces(Class::Urgent, &vote().to_bytes()));
+    let (first, rest) = bulk.split_at(WHOLE_PIECE);
+    assert_eq!(play(&[first, &urgent, rest], Duration::ZERO).await.0, [vote(), long]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn each_piece_is_a_sign_of_life_and_nothing_else_keeps_a_frame_open() {
+    let (frame, pause) = (pieces(Class::Bulk, &vec![0; 1 << 20]), Duration::from_secs(5));
+    let slowly = Vec::from_iter(frame.chunks(WHOLE_PIECE).take(60));
+    let (_, broken, took) = play(&slowly, pause).await;
+    assert!(matches!(broken, Broken::Io(_)) && took >= 60 * pause, "{broken} after {took:?}");
+
+    let heartbeat = Header::Signal(Signal::Heartbeat).encode();
+    let (next_piece, urgent) = (&frame[WHOLE_PIECE..], pieces(Class::Urgent, &vote().to_bytes()));
+    let bytewise = Vec::from_iter(next_piece.chunks(1).take(60));
+    for others in [vec![&heartbeat[..]; 60], vec![&urgent[..]; 60], bytewise] {
+        let items = [&[&frame[..WHOLE_PIECE]], &others[..]].concat();
+        let (_, broken, took) = play(&items, Duration::from_secs(1)).await;
+        assert!(
+            matches!(broken, Broken::Silent) && took.as_secs() <= 12,
+            "{broken} after {took:?}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn a_piece_that_fits_no_frame_ends_the_link() {
+    let frame = pieces(Class::Bulk, &vec![0; 1 << 20]);
+    let too_long = Header::Piece { class: Class::Urgent, left: Message::MAX_CONTROL_BYTES + 1 };
+    for items in [vec![&frame[..WHOLE_PIECE]; 2], vec![&too_long.encode()]] {
+        assert!(matches!(play(&items, Duration::ZERO).await.1, Broken::Malformed(_)));
+    }
 }

@@ -21,6 +21,7 @@ async fn member(fixture: &Fixture, dir: &TempDir) -> Plans {
         status: watch::Sender::new(Status::new(pinned.clone(), Some(MemberId(0)))),
         connector: Connector {
             pool: crate::pool::tests::pool(1),
+            budget: Default::default(),
             port: Port::open(TcpListener::bind(any_port).await.unwrap()),
             runtime: Handle::current(),
             pinned,

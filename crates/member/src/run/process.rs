@@ -3,6 +3,7 @@
 use std::{io, sync::Arc, time::Duration};
 
 use futures::FutureExt;
+use larkspur_api::budget::Budget;
 use larkspur_archive::Custody;
 use larkspur_base::{Base, Node};
 use larkspur_proof::{Committee, Committees};
@@ -105,7 +106,8 @@ impl Member<'_> {
 
         let listed_url = epochs.known().newest().file().ledger.url.clone();
         let ledger_url = config.ledger_url.clone().unwrap_or(listed_url);
-        let base = self.connect(side, &ledger_url)?;
+        let budget = Budget::adaptive();
+        let base = self.connect(side, &ledger_url, budget.clone())?;
         let (epochs, stop) =
             (Arc::new(epochs.with_ledger(base.ledger.clone())), &stop.child_token());
         let (rival, halt) = (epochs.clone().until_rival(), stop.clone());
@@ -118,6 +120,7 @@ impl Member<'_> {
                 port: Port::open(listener),
                 runtime: main.clone(),
                 pool: pool.clone(),
+                budget: budget.clone(),
                 pinned: pinned.clone(),
                 settings: (*settings).clone(),
                 metrics: metrics.clone(),
@@ -139,6 +142,7 @@ impl Member<'_> {
             ids: ids.clone(),
             openings: openings.kept().clone(),
             submissions: submitter,
+            budget,
             pool: pool.clone(),
             status: status.subscribe(),
             registry,
@@ -179,10 +183,10 @@ impl Member<'_> {
         ended
     }
 
-    fn connect(&self, runtime: &Handle, url: &str) -> Result<Base, RunError> {
+    fn connect(&self, runtime: &Handle, url: &str, budget: Budget) -> Result<Base, RunError> {
         let _inside = runtime.enter();
         let member = self.keys.seat_in(&self.pinned).map(|seat| (seat.me, seat.keys.identity()));
-        let node = Node { committee: &self.pinned, dir: &self.config.data, url, member };
+        let node = Node { committee: &self.pinned, dir: &self.config.data, url, member, budget };
         let base = self.backend.connect(node)?;
         Ok(Base { batches: self.archives.behind(base.batches), ..base })
     }

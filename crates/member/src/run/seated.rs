@@ -95,6 +95,7 @@ impl Process<'_> {
             lane_limit: Load::lane_limit(committee),
             links,
             gates: Default::default(),
+            stuck: Default::default(),
             disk,
             data: self.member.config.data.clone(),
             workers,

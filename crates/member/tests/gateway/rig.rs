@@ -89,6 +89,7 @@ impl Rig {
         let (sender, submissions) = mpsc::channel(1 << 16);
         let committees = watch::Sender::new(std::sync::Arc::new(fixture.committee.clone().into()));
         let context = Context {
+            budget: Default::default(),
             pool: larkspur_member::Pool::start(&config, &Default::default())
                 .expect("there are threads"),
             openings: Default::default(),

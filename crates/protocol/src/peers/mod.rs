@@ -57,19 +57,22 @@ pub struct Peers {
     overdue: MemberSet,
     /// Those that a quorum suspects (T9), as of the last step. They need not be silent yet.
     pub frozen: MemberSet,
+    /// Those that read nothing of the payloads that wait for them (T11).
+    pub stuck: MemberSet,
     least_quorum_trip_ms: u64,
 }
 
 impl Peers {
     pub fn new(me: MemberId, size: usize) -> Self {
         let silent = (0..size as u8).map(MemberId).filter(|&member| member != me).collect();
-        let (overdue, frozen) = Default::default();
+        let (overdue, frozen, stuck) = Default::default();
         Self {
             me,
             peers: vec![Peer::default(); size],
             silent,
             overdue,
             frozen,
+            stuck,
             least_quorum_trip_ms: 0,
         }
     }
@@ -200,9 +203,16 @@ impl Peers {
         self.silent.contains(member)
     }
 
-    /// The peers that are silent or overdue. That has no effect until a quorum agrees (T9).
+    /// The peers that are silent, overdue or stuck. That has no effect until a quorum agrees (T9).
     pub fn suspected(&self) -> MemberSet {
-        MemberSet(self.silent.0 | self.overdue.0)
+        MemberSet(self.silent.0 | self.overdue.0 | self.stuck.0)
+    }
+
+    /// Stuck payloads (T11): whether this member's payloads reach too few of the peers that it hears.
+    /// Faulty peers can refuse to read, and so can neither cause that alone, nor hide it.
+    pub fn are_payloads_stuck(&self, max_faulty: usize) -> bool {
+        let (heard, stuck) = (self.heard(), self.heard().intersection(self.stuck));
+        stuck.len() > max_faulty && heard.len() - stuck.len() <= max_faulty
     }
 
     /// Whether it is there, and says that it has caught up.
@@ -254,6 +264,19 @@ mod tests {
             waits_ms = [0, 1].map(|nth| waits_ms[nth].or(holds[nth].then_some(ms)));
         }
         waits_ms
+    }
+
+    #[test]
+    fn payloads_are_stuck_once_only_peers_that_may_be_faulty_read_them() {
+        let mut peers = Peers::new(MemberId(0), 7);
+        (1..7).for_each(|peer| peers.link_up(MemberId(peer), 0));
+        peers.survey(&Clock::new(Now { steady_ms: 0, unix_ms: 0 }), false, (300, 50));
+        let verdicts = [2, 3, 4, 6].map(|count| {
+            peers.stuck = (1..=count).map(MemberId).collect();
+            assert_eq!(peers.suspected(), peers.stuck);
+            peers.are_payloads_stuck(2)
+        });
+        assert_eq!(verdicts, [false, false, true, true]);
     }
 
     fn linked() -> Peers {

@@ -31,6 +31,8 @@ use crate::{Target, committee::messages};
 /// A member pauses after each link to a peer, so many peers take turns.
 const PEERS: u8 = 30;
 
+const PIECE_BYTES: usize = 16 << 10;
+
 const TIMEOUT: Duration = Duration::from_secs(15);
 
 static FIXTURE: LazyLock<Fixture> = LazyLock::new(|| Fixture::new(usize::from(PEERS) + 1));
@@ -44,8 +46,13 @@ fn greeting() -> Vec<u8> {
 pub const LINK: Target = Target {
     name: "link",
     seeds: || {
-        let frame = |bytes: &[u8]| [&(bytes.len() as u32).to_be_bytes(), bytes].concat();
-        let (heartbeat, ping) = (frame(&[]), frame(&Message::Ping.to_bytes()));
+        let frame = |bytes: &[u8]| {
+            let piece = |(nth, piece): (usize, &[u8])| {
+                [&((bytes.len() - nth * PIECE_BYTES) as u32).to_be_bytes(), piece].concat()
+            };
+            bytes.chunks(PIECE_BYTES).enumerate().flat_map(piece).collect::<Vec<_>>()
+        };
+        let (heartbeat, ping) = (vec![0; 4], frame(&Message::Ping.to_bytes()));
         let seed = |it: Vec<u8>| [greeting(), frame(&it), heartbeat.clone(), ping.clone()].concat();
         messages().into_iter().map(seed).collect()
     },
@@ -57,26 +64,41 @@ pub const LINK: Target = Target {
             assert!(setup.events.try_recv().is_err(), "a bad greeting was taken");
             return false;
         };
-        let (sent, rest) = messages_in(frames);
+        let (sent, rest) = messages_in(frames, input.len() % 2 == 1);
         assert_eq!(setup.heard_from(peer), sent);
         rest.is_empty()
     },
 };
 
-/// The specification's reading of some frames: the messages before the first bad one, and the rest.
-fn messages_in(mut frames: &[u8]) -> (Vec<Message>, &[u8]) {
-    let mut messages = Vec::new();
-    while let Some((length, rest)) = frames.split_first_chunk()
-        && let Some((frame, rest)) = rest.split_at_checked(u32::from_be_bytes(*length) as usize)
-    {
-        match Message::from_bytes(frame.to_vec()) {
-            Ok(message) => messages.push(message),
-            Err(_) if frame.is_empty() => {}
-            Err(_) => break,
+/// The specification's reading of what a connection carries: the messages before the first bad item,
+/// and the rest.
+fn messages_in(mut items: &[u8], is_payload: bool) -> (Vec<Message>, &[u8]) {
+    let limits = [Message::MAX_CONTROL_BYTES, if is_payload { Message::MAX_BYTES } else { 0 }];
+    // By class: the frame so far, and how much it lacks.
+    let (mut messages, mut open) = (Vec::new(), [(Vec::new(), 0), (Vec::new(), 0)]);
+    while let Some((word, rest)) = items.split_first_chunk() {
+        let word = u32::from_be_bytes(*word) as usize;
+        let (class, left) = match (word >> 30, word % (1 << 30)) {
+            (0, 0) | (2, _) | (3, 0 | 1) => {
+                items = rest;
+                continue;
+            }
+            (class @ (0 | 1), left @ 1..) if left <= limits[class] => (class, left),
+            _ => break,
+        };
+        let (frame, lacking) = &mut open[class];
+        let is_in_place = *lacking == 0 || *lacking == left;
+        let piece = rest.split_at_checked(left.min(PIECE_BYTES)).filter(|_| is_in_place);
+        let Some((piece, rest)) = piece else { break };
+        frame.extend(piece);
+        *lacking = left - piece.len();
+        if *lacking == 0 {
+            let Ok(message) = Message::from_bytes(std::mem::take(frame)) else { break };
+            messages.push(message);
         }
-        frames = rest;
+        items = rest;
     }
-    (messages, frames)
+    (messages, items)
 }
 
 /// Stands in for the replica, and passes on what links tell it.

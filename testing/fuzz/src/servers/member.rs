@@ -61,6 +61,7 @@ pub static GATEWAY: LazyLock<Ports> = LazyLock::new(|| {
     let clients = Clients { issuers: vec![issuer().public()], ..Clients::default() };
     let config = Config { clients, ..Config::new(any_port, any_port, any_port) };
     let context = Context {
+        budget: Default::default(),
         pool: larkspur_member::Pool::start(&config, &Default::default())
             .expect("there are threads"),
         openings: Default::default(),

@@ -61,7 +61,13 @@ impl Bare {
             Store::open(dir.join("log"), committee.clone(), Default::default()).unwrap();
         let write = Write { records: records.collect(), safety_state: Default::default() };
         store.writer.commit(&write).unwrap();
-        let own = Node { committee, dir, url: "http://127.0.0.1:0", member: None };
+        let own = Node {
+            committee,
+            dir,
+            url: "http://127.0.0.1:0",
+            member: None,
+            budget: Default::default(),
+        };
         let ledger = self.node.connect(own).unwrap().ledger;
         let poster = ledger.run_poster(store.reader.clone(), Role::NonMember);
         let settled = until("the last header is settled", async || {

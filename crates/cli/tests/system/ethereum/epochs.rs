@@ -80,8 +80,13 @@ async fn an_offered_closing_proof_is_taken_only_if_the_contract_has_settled_it()
     let round = node.newest().await.unwrap().unwrap();
 
     let (committee, dir) = (&first.committee, tempfile::tempdir().unwrap());
-    let wiped =
-        larkspur_base::Node { committee, dir: dir.path(), url: "http://127.0.0.1:0", member: None };
+    let wiped = larkspur_base::Node {
+        committee,
+        dir: dir.path(),
+        url: "http://127.0.0.1:0",
+        member: None,
+        budget: Default::default(),
+    };
     let (pinned, (learn, learnt)) = (committee.clone(), watch::channel(None));
     let router = handover::router(
         node.connect(wiped).unwrap().ledger,
@@ -128,8 +133,13 @@ async fn offer_before_and_after_it_settles(has_a_batch_settled: bool) {
     let round = node.newest().await.unwrap().map(RoundHeader::unsigned);
     let claim = last.map(|it| Settlement::of(&known, round.unwrap(), it.header().clone()).unwrap());
 
-    let wiped =
-        larkspur_base::Node { committee, dir: dir.path(), url: "http://127.0.0.1:0", member: None };
+    let wiped = larkspur_base::Node {
+        committee,
+        dir: dir.path(),
+        url: "http://127.0.0.1:0",
+        member: None,
+        budget: Default::default(),
+    };
     let (pinned, (learn, learnt)) = (committee.clone(), watch::channel(0));
     let router = handover::router(
         node.connect(wiped).unwrap().ledger,
