@@ -39,6 +39,18 @@ For these runs the sizes of groups were divided by `--scale`, and they came befo
 
 Real members split a large check over their cores, so expect less of a gain there. Checks grew by up to 3% with weak members, for whom others step in.
 
+## On real processes
+
+`larkspur bench --members 4 --topology continent --rate 30000 --seconds 6 --round-seconds 2 --seed 7`, alternately, with all processes on four cores that were 85% busy.
+The later build also has [2441](2441-fetch-a-stockpile-first-and-owe-it-in-turns.md) and a few unrelated changes. Each run has new keys, and so another leader.
+
+| | p50/p99 in three runs | a member's cores for checks | its CPU for a transaction |
+|---|---|---|---|
+| before | 152/218, 154/205, 146/196 | 0.23 | 21.6 to 22.0 µs |
+| after | 165/229, 151/205, 148/207 | 0.26 | 22.6 to 23.0 µs |
+
+So **there is no gain to see here, and checks cost 13% more**, probably as groups are smaller. A block's checks take only a few milliseconds at this rate. Adding the waiting arrivals to a block's group might undo that cost. We have not tried it.
+
 ## What lost
 
 These were trials of a line or two, and were not committed.

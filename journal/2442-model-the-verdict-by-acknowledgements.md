@@ -13,6 +13,7 @@ A bundle would have its verdict before it is ordered, and a slow member could sk
 No forgery may be found good, members must reach one verdict, and a good lane must lose nothing. From every state, the honest members alone must be able to reach the verdict on a committed block.
 
 `larkspur-model verdicts --faulty 1 --restarts 1` keeps all four, for either owner. The tests run that and the rows below in five seconds.
+Two restarts in a Byzantine lane take 2.1 million states, and break nothing. With seven members, `--faulty 2`, it did not finish in a minute.
 
 | without | what breaks |
 |---|---|
