@@ -29,7 +29,7 @@ Blocks that `df182bc1` and `4e01fe61` stored still become the batches that those
 | The same by multiplying | | 275+156, 413+246, 301+173 |
 | An id's key hashed as two numbers | | 253+152, 415+263, 304+185 |
 
-The second run of the last two rows was disturbed. In the other two, the end result takes 9 to 13% less time than `4e01fe61`, nearly all of it in appending.
+The second run of the last two rows was disturbed. In the other two, the end result takes 9 to 13% less time than `4e01fe61`, most of it in appending.
 
 **Wrong guesses.** We expected the split to gain by itself. It lost about 12%, probably because it copies the ids, and joins the transactions after they have left the cache. What gained was a call that `perf` showed in every look-up, to search runs that the
 id's expiry had already ruled out. We also took SipHash for 10 ns an id, and it cost 50.
