@@ -34,6 +34,7 @@ From the quorum, one formula serves for all sizes. A member with a slow link see
 | No fault, at 40,000; at 250,000; at 350,000 with ten down | 140/181; 171/227; 204/268 | 140/180; 171/226; 203/270, and no early handover |
 
 † With [each lane's advance](2422-each-lane-has-its-own-advance.md) too. The sick member is still needed for every quorum, which is why the median stays at 239.
+At `a1cf3728`, with the mended window and `--scale 1 --ms 3000`, that case gives 225/303.
 The second row had E8's first threshold. In the third and fourth only T10 acts. E8 was not timed without T10.
 
 On processes, seven members shared five cores, with two down, 5,000 a second, and a leader that was let run a quarter of the time. `4e01fe61` gave 212/330, 216/336 and 225/363, and this gave 157/237, 177/265 and 158/231, alternately. E8 alone made those handovers.
@@ -49,3 +50,6 @@ Four healthy members at 30,000 a second changed no leader. Thirteen on those fiv
 
 A Byzantine leader can add about 50 ms unnoticed, by our reckoning. It can also escape the rule by keeping its pipeline full, or by proposing on time what voters must fetch. Those have only the deadline.
 We considered counting a full pipeline only if its blocks are large, and did not build it: the second way out would remain.
+
+Frozen leaders in a row still cost 45 ms each, so ten give a p99 of 777. Letting the next working member stand in within the same view would end that, and is not built. Whoever builds it must let a member stand in only once for each run of dead leaders.
+Otherwise a mute member after nine dead ones stands in for each of their views, and costs ten deadlines where it now costs one. A slow one would likewise hand over to itself.

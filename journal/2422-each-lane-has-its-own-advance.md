@@ -21,6 +21,7 @@ Pairs are p50/p99 in ms, from one run of `larkspur-sim measure` each, all with T
 | 30,000 a second through one member: its own transactions | **163/188** | 177/203 | 178/204 |
 
 The quarter is about the planned 48 KiB. It is slower than the shared limit at high rates, and no safer against these attacks. The last two columns had a pause of a term from the first time. The short first pause came later, so that one stall does not cost an honest lane 10 s of optimism.
+It lets attackers strike twice in a term. At `a1cf3728`, which has other changes too, `barely-spread` gave 224/473 and `large-private-bundles` 219/259, and still ended no term.
 
 **The price is the last row:** one heavy lane has full bundles of 256 KiB, which now wait for 13 acknowledgements. Letting it borrow from the old shared limit would give that back, but would double what attackers can put at risk. We did not build it.
 
