@@ -48,6 +48,8 @@ A second client, in Python, asked by position, first of this build and then of `
 | now | 126 | 4 KiB | 70 to 120 µs | 15,900 to 24,300 |
 | now | 1,639 | 4 KiB | 140 to 200 µs | 7,200 to 10,800 |
 
+With its files in memory, a follower with 10 million entries took 98 µs by id and 86 by position, and one with 100 million took 111 and 95 (`larkspur-appbench history --entries N --trial-seconds 2`).
+
 The target was 30,000 a second on four cores of the node's own, under load. We had no such cores. At these costs it takes from two to over four.
 
 ## What failed

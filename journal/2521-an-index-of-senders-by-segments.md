@@ -31,6 +31,8 @@ Everything shared three cores. Each figure is one run, and [the reports](../docs
 | Building the index from a stored log | 710,000 to 960,000 a second |
 | 50,000 of one sender among 5 million, verified, read by one thread | 5.4 s |
 | 100,000 among 10 million, by four | 4.5 s |
+| The same, with the files in memory | 3.8 s |
+| 100,000 among 100 million, with the files in memory. The target was 5 s, for a follower with four cores of its own. | 5.3 s |
 
 We had guessed that the client's signatures would be the limit. It was the disk: the log is written past the page cache, so each entry is a real read, and one thread did them in turn. A page now uses all four threads of its client, and a follower has eight, where it had two.
 

@@ -9,7 +9,16 @@
 | **Rest after each write, for a second for each 4,096 runs** | No format changes. Writes are bounded at any age and rate, and the runs grow instead. |
 
 With *n* runs each covers *n* / 4,096 seconds, so a week takes about 50,000 runs at any rate, with a flush every 12 s. The price is that expired ids stay in memory, and batches on disk, for that much longer. After a year without pruning it is two minutes.
-A look-up finds its runs by binary search. This is arithmetic: we have not measured it, and no test has a store that old.
+A look-up finds its runs by binary search. No test has a store that old.
+
+We gave a new ledger 576,782 runs of one page each, as in the first measurement, and played 40,000 a second for 28 s. It is one run, on three cores, where the committee confirmed only half of that load.
+
+| | writes | cores | an old id | start |
+|---|---|---|---|---|
+| No runs | 20 MB/s | 0.19 | 0.8 ms | 0.2 s |
+| 576,782 runs | 27 MB/s | 0.57 | 0.3 ms | 14 s |
+
+So age added 7 MB/s, where it had added 37. That is about one write of the four copies, which should come only every 140 s at that length. The CPU is probably the check of presence, which compares each copy with the manifest. We did not profile it. The start still reads every run.
 
 ## Two other costs of age, which remain
 
