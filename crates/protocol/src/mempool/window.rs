@@ -16,7 +16,7 @@ use std::collections::VecDeque;
 use larkspur_proof::{Height, MemberId};
 
 use self::residual::{Means, Residual};
-use crate::{Load, admission::cost};
+use crate::{Load, admission::cost, limits::UNCERTIFIED_BLOCKS};
 
 /// With no queue, the window is at least this. Like TCP's initial window, it is only where probing
 /// starts: a smaller one ramps for longer, and a larger one lets more of a sudden overload in.
@@ -58,6 +58,9 @@ pub const REOPEN_MS: u64 = 2_000;
 /// high load. Cold connections and the backlog of a failed view make such queues, and both need load
 /// to pass. So the window waits, and opens further as soon as the queue is gone.
 const TRANSIENT_MS: u64 = 1_000;
+/// However short the round trip, a lane sends at most a full block at once, and then one in each such time.
+/// The end of a stall frees a whole share, while the other members still hold the last one.
+const BURST_MS: u64 = 20;
 const SAMPLE_MS: u64 = 50;
 /// Rates are means over this many samples. A sample takes at least two thirds of a round trip, so
 /// that is twice the time in which a change of the window shows.
@@ -116,6 +119,8 @@ pub struct Window {
     lately: Vec<u64>,
     /// What this member's lane has sent ahead of its pace.
     ahead_of_pace: u64,
+    /// What it has sent in full bundles beyond a full block in each [`BURST_MS`].
+    burst: u64,
     /// Newest first.
     samples: VecDeque<Sample>,
     filling: Sample,
@@ -140,6 +145,7 @@ impl Window {
             in_batches: vec![0; lanes],
             lately: vec![0; lanes],
             ahead_of_pace: 0,
+            burst: 0,
             samples: VecDeque::new(),
             filling: Sample::default(),
             last_step: None,
@@ -174,7 +180,12 @@ impl Window {
     /// time that a certificate takes. Otherwise a share that is freed at once is sent at once, and
     /// lanes take turns to fill their links while the others' are idle.
     pub fn paced(&self, lane: MemberId, interval_ms: u64, round_trip_ms: u64) -> u64 {
-        self.pace(lane, interval_ms.max(1), round_trip_ms).saturating_sub(self.ahead_of_pace)
+        let paced = self.pace(lane, interval_ms.max(1), round_trip_ms);
+        paced.saturating_sub(self.ahead_of_pace).min(self.full_block().saturating_sub(self.burst))
+    }
+
+    fn full_block(&self) -> u64 {
+        self.most / UNCERTIFIED_BLOCKS
     }
 
     fn pace(&self, lane: MemberId, interval_ms: u64, round_trip_ms: u64) -> u64 {
@@ -186,6 +197,7 @@ impl Window {
     /// A full bundle leaves before its interval is over, so it counts until its time has passed. That
     /// would only slow the ramp of a committee that has no queue.
     pub fn on_full_bundle(&mut self, cost: u64) {
+        self.burst += cost;
         self.ahead_of_pace += if self.is_busy() && !self.is_load_high { cost } else { 0 };
     }
 
@@ -194,7 +206,9 @@ impl Window {
         let passed_ms = self.last_step.map_or(0, |(then_ms, ..)| now_ms - then_ms);
         let due = self.pace(me, passed_ms, round_trip_ms);
         self.ahead_of_pace = self.ahead_of_pace.saturating_sub(due);
-        self.ahead_of_pace > 0
+        self.burst =
+            self.burst.saturating_sub(self.full_block().saturating_mul(passed_ms) / BURST_MS);
+        self.ahead_of_pace > 0 || 2 * self.burst > self.full_block()
     }
 
     /// The most that may wait for a lane that `holds` so much, if work queues at a quorum or at this
