@@ -56,7 +56,7 @@ const CERTIFICATE_DELAYS: u64 = 5;
 pub const REOPEN_MS: u64 = 2_000;
 /// A queue on the links that has stood for less than this shows no overload, nor does any queue under a
 /// high load. Cold connections and the backlog of a failed view make such queues, and both need load
-/// to pass. So the window waits, and opens further as soon as the queue is gone.
+/// to pass. So the window waits or narrows gently, and opens further as soon as the queue is gone.
 const TRANSIENT_MS: u64 = 1_000;
 /// However short the round trip, a lane sends at most a full block at once, and then one in each such time.
 /// The end of a stall frees a whole share, while the other members still hold the last one.
@@ -284,6 +284,15 @@ impl Window {
         self.level = max_min_level(self.size, self.lately.iter().map(wanted).collect());
     }
 
+    /// Whether the newer half of the samples has a rate that is a quarter above the older half's.
+    fn is_rate_rising(&self) -> bool {
+        let [newer, older] = [0, SAMPLES / 2].map(|from| {
+            let half = || self.samples.iter().skip(from).take(SAMPLES / 2);
+            half().map(|it| it.certified).sum::<u64>() / half().map(|it| it.ms).sum::<u64>().max(1)
+        });
+        4 * newer >= 5 * older
+    }
+
     /// The queue to keep, if certificates take `delay_ms` of which `queue_ms` is queueing.
     fn target_ms(&self, delay_ms: u64, queue_ms: u64) -> u64 {
         let least_ms = if self.is_load_high { HIGH_LOAD_QUEUE_MS } else { QUEUE_MS };
@@ -334,10 +343,16 @@ impl Window {
         let is_transient =
             (self.is_load_high || !self.has_work_queued) && self.queued_ms < TRANSIENT_MS;
         let has_passed = is_transient && !has_queue;
-        // All that is offered is being carried, so the queue is not growing.
-        let is_slack = newest.tight_ms == 0 && 2 * newest.uncertified < newest.size;
-        let size = if is_queueing && (is_slack || is_transient) {
+        // All that is offered is being carried, so the queue is not growing. What waits on full links
+        // has not come here, so a window can look half empty behind a long queue.
+        let is_slack =
+            newest.tight_ms == 0 && 2 * newest.uncertified < newest.size && newest_ms < PROVEN_MS;
+        // Cold connections carry ever more, and full ones do not.
+        let is_passing = is_transient && (self.is_load_high || self.is_rate_rising());
+        let size = if is_queueing && (is_slack || is_passing) {
             self.size
+        } else if is_queueing && is_transient {
+            ideal.clamp(self.size - self.size / 8, self.size)
         } else if is_queueing {
             ideal.min(self.size)
         } else if self.is_busy() && !has_passed {
