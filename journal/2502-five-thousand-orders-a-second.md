@@ -18,4 +18,13 @@ The client had two cores, and four members had two others. The rest of the machi
 - **Waking in groups.** Callers that waited for the event loop queued at a lock, which passes one in each turn of the loop. So 20,000 orders made 6,916 requests. Now 64 are woken at once.
 - **A wrong guess.** We took the lock for the main cost, and it was the smaller. Its first replacement, "python: wake callers that wait to send in groups, from a task", also cost a program with one sending loop a fifth of its rate, by starting a task every millisecond.
 
+**The command line** managed 140 to 150 submissions a second with 32 processes. One run each, of a development build that shared four cores with its members, and with a file written for each:
+
+| command | count | seconds |
+|---|---|---|
+| `submit --lines` | 10,000 | 1.0 |
+| `submit --lines` | 100,000 | 8.1 |
+| `pay` | 20,000 | 2.0 |
+| `receipt`, with the wait for a round of 2 s | 10,000 | 4.0 |
+
 **What stands in the way.** Both wallets sign on the event loop, which is the largest single cost. In Python the pairing for each certificate is next, and in TypeScript the garbage collector.

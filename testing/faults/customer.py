@@ -61,8 +61,10 @@ async def pay(client: Client, directory: Path) -> None:
         is_neglected = number % 5 == 0 and time.time() * 1000 < deadline_ms - 100
         if is_neglected or (choice := random.random()) < 0.2:
             outcome = await wallet.outcome(order)
+        elif choice < 0.3:
+            outcome = await wallet.force(order)
         else:
-            outcome = await (wallet.force if choice < 0.3 else wallet.pay)(order)
+            outcome = await wallet.pay(order)
         if isinstance(outcome, Paid):
             sale = merchant.payment(
                 outcome.proof.encoded,
