@@ -56,4 +56,4 @@ A leader may always propose a lane's first uncommitted turn, whatever is left of
 
 - At 300 Mbit/s the first turns of f lanes, and the fetching beside them, still take longer than a deadline. That is a known issue.
 - A member's own bundles are due in full. A sudden load whose acknowledgements punctual attackers withhold (`ignore-lanes`) waits for the budget to grow. With 13 members, a burst of 40,000 through one of them then took 489/641 in place of 360/472, and 300,000 a second through four took 166/284 in place of 140/169. Nobody was deposed, but a larger burst might do that.
-- Attackers can raise the budget by raising the log's rate. We did not rebuild the primed attacker of 460.
+- Attackers can raise the budget by raising the log's rate. `pumped-stockpile,abstain` on 16 members at 1 Gbit/s gave 234/539, and deposed one leader. That is a known issue too. We did not rebuild the primed attacker of 460.

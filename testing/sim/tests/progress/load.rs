@@ -45,6 +45,16 @@ fn known_issue_a_stockpile_on_slow_links_deposes_honest_leaders() {
     assert_nobody_deposed(&play(&Experiment::of(flags).scenario()));
 }
 
+/// The attackers first fill their lanes, which raises the budget (L12).
+#[test]
+#[should_panic(expected = "an honest leader was deposed")]
+fn known_issue_a_stockpile_after_a_high_load_deposes_an_honest_leader() {
+    let flags = "--members 16 --attack pumped-stockpile,abstain --from-view 8 --mbit 1000";
+    for seed in 0..4 {
+        assert_nobody_deposed(&play(&Experiment::of(&format!("{flags} --seed {seed}")).scenario()));
+    }
+}
+
 #[test]
 fn a_stockpile_on_slow_links_stalls_only_within_the_published_bound() {
     let scenario = limited(300, 8, &[Stockpile, Abstain, MuteLeader]);
