@@ -9,6 +9,7 @@ The `seconds` in `checks.toml`, which order the schedule, were older than most o
 
 We ran the 226 tests of `crates/cli/tests/system` that play no flood, four at a time on three cores. That is 5.3 members to a core. **All passed**, in 2,485 test-seconds, and used 1,340 s of CPU.
 [Each test's figures](2541/crowded.csv) are kept. By module, a committee of four used from 0.25 cores (`old_ledger`) to 0.86 (`archives`), and the busiest test 1.6. So two cores are enough for any of them.
+A second such run, of 228 tests on later code, failed only in four tests of the upgrade, which had found a real bug: a setting that a release had written was refused.
 
 ## What changed
 
