@@ -244,7 +244,15 @@ fn of_a_follower(network: &Network) -> Vec<Attack> {
     let follow = v1::FollowSendersRequest { feed, senders: vec![sender.to_bytes().into()] };
     let follow = Request::grpc("/larkspur.v1.Follower/FollowSenders", &follow);
     let excerpts = Request::get(format!("/v1/excerpts?senders={sender}&height={height}"));
+    let senders = vec![sender.to_bytes().into()];
+    let find = v1::FindEntriesRequest { senders, height, ..Default::default() };
+    let find = Request::grpc("/larkspur.v1.Follower/FindEntries", &find);
+    let entries = Request::get(format!("/v1/entries?senders={sender}&height={height}"));
     let attacks = vec![
+        Attack::new(Kind::Served, "all of a large batch", find.clone()),
+        Attack::new(Kind::Unread, "all of a large batch", find),
+        Attack::new(Kind::Served, "all of a large batch", entries.clone()),
+        Attack::new(Kind::Unread, "all of a large batch", entries),
         Attack::new(Kind::Served, "all of a large batch", follow.clone()),
         Attack::new(Kind::Unread, "all of a large batch", follow),
         Attack::new(Kind::Served, "all of a large batch", excerpts.clone()),
