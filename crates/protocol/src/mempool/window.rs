@@ -348,7 +348,9 @@ impl Window {
         let is_slack =
             newest.tight_ms == 0 && 2 * newest.uncertified < newest.size && newest_ms < PROVEN_MS;
         // Cold connections carry ever more, and full ones do not.
-        let is_passing = is_transient && (self.is_load_high || self.is_rate_rising());
+        // Nor can a window that the best rate clears in half a second hold light clients up for long.
+        let is_short = self.size <= 2 * PROVEN_MS * self.proven_per_ms;
+        let is_passing = is_transient && (self.is_load_high || is_short || self.is_rate_rising());
         let size = if is_queueing && (is_slack || is_passing) {
             self.size
         } else if is_queueing && is_transient {
