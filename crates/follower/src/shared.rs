@@ -25,7 +25,7 @@ use crate::{
     epochs::Sources,
     error::Error,
     held::{Held, MAX_HELD},
-    senders::Keeper,
+    senders::{Keeper, PageReaders},
 };
 
 pub struct Shared {
@@ -47,6 +47,7 @@ pub struct Shared {
     pub log: Arc<Log>,
     pub feeds: Feeds,
     pub senders: Keeper,
+    pub page_readers: PageReaders,
     /// The newest header on disk, or the genesis.
     pub tip: watch::Sender<Header>,
     pub started: Uptime,
@@ -125,6 +126,7 @@ impl Shared {
             reader,
             feeds: Feeds::new(config.max_feeds),
             senders: Keeper::default(),
+            page_readers: PageReaders::default(),
             tip: watch::Sender::new(tip),
             started: Uptime::now(),
             published_at: Mutex::default(),

@@ -11,6 +11,7 @@ mod feed;
 mod index;
 mod keeper;
 mod pages;
+mod readers;
 mod segment;
 mod tables;
 mod vouchers;
@@ -19,7 +20,7 @@ use larkspur_api::{Code, Refusal};
 use larkspur_client::{Excerpt, Senders};
 use larkspur_store::ProvedEntry;
 
-pub use self::keeper::Keeper;
+pub use self::{keeper::Keeper, readers::PageReaders};
 
 /// The excerpt of those of one batch's `entries` that `senders` have signed, if there are any. The index
 /// may name others, as it compares only a hash of each sender.

@@ -38,6 +38,7 @@ impl Shared {
         encode: impl FnOnce(Page) -> T + Send + 'static,
     ) -> Result<T, Refusal> {
         self.check_serving()?;
+        let _reading = self.page_readers.begin(connection.party)?;
         let (shared, tip, senders) =
             (self.clone(), self.tip.borrow().clone(), query.senders.clone());
         self.senders.approach(tip.height).await;
