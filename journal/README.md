@@ -73,6 +73,7 @@ These twenty decisions still shape the design. The sections after this one list 
 - [2421](2421-a-slow-leader-hands-over.md) A slow leader hands over, by its own measure or when f+1 members ask. One late member no longer stretches any interval.
 - [2422](2422-each-lane-has-its-own-advance.md) Each lane has its own limit on optimistic proposals, so attackers cannot use up the others'. One heavy lane pays 14 ms.
 - [2441](2441-fetch-a-stockpile-first-and-owe-it-in-turns.md) Against stockpiles, members fetch before ordering, and a leader owes one turn of a lane at a time. Fetching alone was not enough, and the rest weakens the bound for busy lanes.
+- [2400](2400-version-11-and-the-upgrade.md) Protocol 11 reserves a bulk lane for each member, keeps every old header, and is reached by a change of committee.
 
 ## Storage and recovery
 
@@ -126,6 +127,8 @@ These twenty decisions still shape the design. The sections after this one list 
 - [116](116-client-tokens.md) Clients are named by short-lived tokens, which give a weight and a rate.
 - [117](117-one-window-for-all-lanes.md) One window bounds the uncertified load of all lanes, and replaces the ramp.
 - [118](118-hedge-by-what-f-plus-one-members-do.md) The SDK judges a backlog by what more than f members do.
+- [2401](2401-what-closed-the-window.md) Cold connections and slow members closed the window. It now holds for a passing queue, and tests one that stays.
+- [2402](2402-larger-turns-in-admission.md) Admission takes turns of 1,024, and several at once from a long queue.
 
 ## Proofs, answers and evidence
 
@@ -929,6 +932,7 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [2393](2393-more-entries-than-confirmations.md) Not a bug: the log's extra entries under overload were confirmed resubmissions.
 - [2394](2394-bug-evidence-above-a-closing-header.md) Evidence against a pre-confirmation above a closing header did not verify.
 - [2395](2395-bug-wrong-arguments-and-waits.md) One wrong argument stalled other callers, and two waits gave up.
+- [2403](2403-bug-a-backlog-expired-on-the-way.md) Under overload, the lanes carried transactions that expired on the way.
 
 ## The old words
 
