@@ -11,7 +11,7 @@ So bulk cursors are written only once one has left its start, marked by the top 
 A test decodes and encodes every checkpoint that a release wrote.
 
 **The upgrade.** `testing/released/upgrade.sh` upgraded four members from the binary of `4e01fe61` under 5,000 a second, with one of them down across the change. The new build was a development one, and everything shared four cores.
-All 100,000 were confirmed and settled, none was refused, and the longest gap was 740 ms. That is one run, of a build from before store 8 and bundles of version 3.
+All 100,000 were confirmed and settled, none was refused, and the longest gap was 740 ms. A second run, of a build with store 8 and bundles of version 3, gave the same, with a gap of 762 ms.
 Hosted checks have no old binary, so a test starts this build on the directories that the old one left at its handover. The closing proof fixes their addresses, so that test takes a lock.
 
 ## The choice of lane
