@@ -27,8 +27,8 @@ Single runs of a build that is optimised at level 1, on four cores of a busy mac
 | | before | after |
 |---|---|---|
 | The member behind 3% of loss, on CUBIC | not caught up after 120 s | caught up after 109 s, with no link dropped |
-| The same, with an earlier version of the change to BBR (journal 2462) | | 5 s |
-| The black hole, both ways: p99 of its window, and the longest pause | 1,311; 581 ms | 905; 427 ms |
+| The same, with the change to BBR (journal 2462) | | 5 and 6 s |
+| The black hole, both ways: p99 of its window, and the longest pause | 1,311; 581 ms | 905 and 741; 427 and 419 ms |
 | Only outward; only inward | 1,327 to 1,409; not run | 819; 717 |
 
 Giving up the lead was not enough: the p99 was 1,008 until stuck peers also stopped earning the member's clients a heartbeat. The member on CUBIC received 41 MB for the 12 that it lacked. We think that catching up asks a second peer while the first is still sending, which is not mended.

@@ -34,7 +34,7 @@ The same command with `--loss 0.5 --seconds 25`, and nobody down. The parent ran
 | The parent | 408/7,275, 481/7,438, 311/5,472 | 5,898, 5,734 and 4,882, with no p99 | | 1 to 6% |
 | `auto`, in which 60 to 62 of 90 links changed | 274/741, 272/**1,565**, 255/**1,483** | 198/934, 197/774, 209/**1,081** | 184/320, 183/342, 194/291 | none |
 
-**The change takes seconds, in which the p99 can miss the promise.** Two runs of a minute, with four members on four busy cores, refused nothing. But their medians were 188 to 334 and 204 to 737, so they show nothing more.
+**The change takes seconds, in which the p99 can miss the promise.** Three runs had loss for a minute, with four members 40 ms apart at 5,000 a second, and none refused anything. The final version, alone on four cores, had medians of 188 to 281, and one p99 of 1,114. Two earlier versions shared those cores with other runs, and had medians of up to 334 and 737.
 
 ## How a link knows that it has fallen behind
 
@@ -44,7 +44,7 @@ The same command with `--loss 0.5 --seconds 25`, and nobody down. The parent ran
 | The backlog in the link's queue | A slow peer or a full link has one too, and BBR would only add its pacing. |
 | A probe on the control connection leaves 100 ms after a piece, is answered promptly, and finds the piece unread | Chosen. Only TCP's own window delays one connection and not the other. |
 
-The figures above are from a version that judged this at its next tick, and did not count the pieces that were still queued. It missed bursts.
+The tables above are from a version that judged this at its next tick, and did not count the pieces that were still queued. It missed bursts.
 
 ## Bursts
 

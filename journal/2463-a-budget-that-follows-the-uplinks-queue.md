@@ -17,7 +17,7 @@ A busy machine looks like a queue, and would hold the rate at its least. So each
 
 ## The result
 
-With the same four readers, two runs had medians of 170 to 184 and 159 to 186 ms, and a p99 of up to 490. They were on four busy cores, before the last two changes below. Posting a backlog was tested only in a model of the uplink, in simulated time.
+With the same four readers, two runs had medians of 170 to 184 and 159 to 186 ms, and a p99 of up to 490. They were on four busy cores, before the last two changes below. After them, one run had 152 to 169, and up to 346. Posting a backlog was tested only in a model of the uplink, in simulated time.
 
 ## What we got wrong
 
