@@ -37,7 +37,9 @@ impl Settled {
         let rounds = stream::try_unfold(start, move |(settled, connection, number)| async move {
             settled.round_when(|newest| newest.round >= number).await?;
             let inbox = settled.rounds.get(number).await?.round.inbox.clone();
-            let item = connection.work(move || Ok(encode(inbox))).await?;
+            let payer = connection.clone();
+            let encode = move || Ok((payer.buffer(inbox.entries.bytes()), encode(inbox)));
+            let (_charge, item) = connection.work(encode).await?;
             Ok(Some((item, (settled, connection, number.next()))))
         });
         self.open(&connection, rounds)
