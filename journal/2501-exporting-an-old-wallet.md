@@ -10,6 +10,7 @@
 
 **A directory that may be a copy calls no key unpaid or cancelled**, unless the operator passes `--newest`. A warning alone would be lost in a script. The check is the old origin, from inodes, and is only a reason to ask:
 a directory of 0.2.0 has none, and a snapshot passes it, which the command also says.
+A review found that this missed two signs that the old wallets heeded: a tally behind the machine's note, and an unfinished search. Either now overrides `--newest`, as a restored backup is "the newest" that its owner has.
 
 **What a search has found has no key**, only a digest of one. A copy can hold a dead first attempt, while its search has found the second that the original paid. Reading only the key's own files would call that unpaid.
 So the finds are matched to the directory's keys, and to those in `--keys`, and the rest are printed with their senders and payloads.

@@ -2,7 +2,7 @@
 
 use std::{
     collections::BTreeMap,
-    fs,
+    env, fs,
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     time::UNIX_EPOCH,
@@ -27,6 +27,8 @@ pub struct Directory {
     pub may_share_identity: bool,
     /// Whether it is where it was made. That does not rule out a snapshot.
     pub is_original: bool,
+    /// It has gone back since its last sending, or has not finished its latest search of the log.
+    pub has_gap: bool,
     identity: String,
 }
 
@@ -39,6 +41,7 @@ pub struct Attempt {
 impl Directory {
     pub fn read(path: &Path) -> Result<Self> {
         let (mut this, mut is_marked) = (Self::default(), false);
+        let mut latest_search = None;
         for entry in fs::read_dir(path)? {
             let entry = entry?;
             let (name, file) = (entry.file_name(), entry.path());
@@ -47,6 +50,11 @@ impl Directory {
                 ["unused"] => this.may_share_identity = true,
                 ["identity"] => this.read_identity(path, &file)?,
                 ["found", _, number] if number.parse::<u64>().is_ok() => this.read_found(&file)?,
+                ["copy", origin] => {
+                    let is_unfinished = !path.join(format!("copy.{origin}.whole")).try_exists()?;
+                    latest_search =
+                        latest_search.max(Some((searched_until(&file)?, is_unfinished)));
+                }
                 ["epoch", epoch, .., "lkcp"] => {
                     this.closing_proofs.extend(epoch.parse().map(|epoch| (epoch, file)));
                 }
@@ -65,6 +73,7 @@ impl Directory {
         }
         ensure!(is_marked || !this.keys.is_empty(), "it holds no wallet");
         ensure!(this.found.is_empty() || !this.identity.is_empty(), "its `identity` is missing");
+        this.has_gap |= matches!(latest_search, Some((_, true)));
         this.closing_proofs.sort();
         Ok(this)
     }
@@ -86,6 +95,9 @@ impl Directory {
         let mut words = line.split_whitespace();
         self.identity = words.next().with_context(|| damaged(file))?.into();
         self.is_original = origin(directory).is_some_and(|it| words.nth(1) == Some(&it));
+        let length = |file: PathBuf| fs::metadata(file).map_or(0, |it| it.len());
+        let noted = notes().map_or(0, |it| length(it.join(&self.identity)));
+        self.has_gap = length(directory.join("tally")) < noted;
         Ok(())
     }
 
@@ -111,6 +123,17 @@ fn read_checked(file: &Path) -> Result<String> {
     let (text, checksum) = saved.split_at(saved.len().saturating_sub(CHECKSUM_BYTES));
     ensure!(checksum == hex::encode(Sha256::digest(text)).as_bytes(), damaged(file));
     Ok(String::from_utf8_lossy(text).into())
+}
+
+fn searched_until(file: &Path) -> Result<u64> {
+    let until_ms = read_checked(file)?.split_whitespace().nth(1).and_then(|it| it.parse().ok());
+    until_ms.with_context(|| damaged(file))
+}
+
+/// Where old wallets counted their sendings, outside their directories.
+fn notes() -> Option<PathBuf> {
+    let given = env::var_os("XDG_STATE_HOME").filter(|it| !it.is_empty()).map(PathBuf::from);
+    Some(given.or_else(|| Some(env::home_dir()?.join(".local/state")))?.join("larkspur/wallets"))
 }
 
 fn origin(directory: &Path) -> Option<String> {

@@ -91,7 +91,7 @@ pub async fn run(args: Args, output: Output) -> Result {
             _ = client.learn(proof).await;
         }
     }
-    let may_be_a_copy = !(directory.is_original || args.newest);
+    let may_be_a_copy = directory.has_gap || !(directory.is_original || args.newest);
     let rows = std::mem::take(&mut directory.keys).into_iter().map(|(name, attempts)| {
         let found = directory.found.remove(&directory.digest(&name)).unwrap_or_default();
         let may_share_identity = directory.may_share_identity;
@@ -106,19 +106,27 @@ pub async fn run(args: Args, output: Output) -> Result {
     }
     drop(rows);
     for transaction in directory.found.into_values().flatten() {
+        // Until the keys are listed, it may be of one that would look new.
+        unknown += usize::from(args.keys.is_none());
         let row = Row(None, Outcome::Found(transaction));
         output.print(&row.to_json(), &row)?;
     }
     if may_be_a_copy {
         let error = anyhow!("this directory may be a copy, which may lack keys that were paid");
-        return Err(Failure::new(Exit::Unknown, error)
-            .advise("export the newest directory, or pass --newest if this is it"));
+        let advice = if directory.has_gap {
+            "it was restored or copied: let the old release finish its search of the log in it"
+        } else {
+            "pass --newest only if no other copy, even a lost one, has paid anything that it lacks"
+        };
+        return Err(Failure::new(Exit::Unknown, error).advise(advice));
     }
     output
         .progress("a restored snapshot looks like the original, and may lack keys that were paid");
     if unknown > 0 {
         return Err(Failure::new(Exit::Unknown, anyhow!("keys that are unknown: {unknown}"))
-            .advise("make no order for those yet: pass --wait, or do what their lines say"));
+            .advise(
+                "make no order for those yet: pass --wait and --keys, or do what their lines say",
+            ));
     }
     Ok(())
 }

@@ -17,6 +17,7 @@ const RELEASED: &str =
 fn run(dir: &Path, node: Option<&str>, arguments: &str) -> (i32, Vec<Value>, String) {
     let mut command = Command::new(env!("CARGO_BIN_EXE_larkspur"));
     command.env_clear().env("LARKSPUR_COMMITTEE", "committee.json").current_dir(dir);
+    command.env("XDG_STATE_HOME", dir);
     command.envs(node.map(|url| ("LARKSPUR_ETHEREUM_URL", url)));
     let output = command.arg("--json").args(arguments.split(' ')).output().unwrap();
     let lines = serde_json::Deserializer::from_slice(&output.stdout).into_iter();
@@ -242,6 +243,7 @@ fn export_never_takes_damage_for_an_unpaid_key() {
         ),
         (copy, "truncate -s 0 found.*".into(), ".0 is damaged"),
         (copy, "sed -i '1s/^./x/' identity".into(), "identity is damaged"),
+        (copy, "truncate -s 9 copy.*[0-9]".into(), "is damaged"),
         (copy, "rm identity".into(), "`identity` is missing"),
         (copy, "rm *".into(), "holds no wallet"),
     ] {
@@ -272,4 +274,37 @@ fn export_knows_a_directory_that_is_where_it_was_made() {
     );
     let (code, lines, said) = run(dir.path(), None, "wallet export 4e01fe61-python");
     assert!(code == 0 && as_told(&lines).contains(&"cancelled\tcancelled".into()), "{said}");
+}
+
+#[test]
+fn export_calls_no_key_unpaid_in_a_directory_that_shows_a_gap() {
+    let noted = |more| {
+        format!(
+            "mkdir -p ../larkspur/wallets; truncate -r tally -s +{more} \
+             ../larkspur/wallets/$(head -c 32 identity)"
+        )
+    };
+    let search = |until_ms: u64| {
+        format!("echo 0 {until_ms} > line; (cat line; sha256sum line | head -c 64) > copy.1-2-3")
+    };
+    for (script, flags, code, unused) in [
+        (noted(0), " --keys keys", 0, Some("unpaid")),
+        (noted(1), " --keys keys", 5, Some("unknown")),
+        ("rm copy.*.whole".into(), " --keys keys", 5, Some("unknown")),
+        (search(1), " --keys keys", 0, Some("unpaid")),
+        (search(u64::MAX), " --keys keys", 5, Some("unknown")),
+        // What its search has found is then of no known key.
+        ("true".into(), "", 5, None),
+    ] {
+        let (dir, script) = (released_wallets(), format!("rm -f 626567756e.*; {script}"));
+        let wallet = dir.path().join("4e01fe61-python-copy");
+        let changed = Command::new("sh").args(["-c", &script]).current_dir(wallet).status();
+        assert!(changed.unwrap().success());
+        fs::write(dir.path().join("keys"), "after the copy\nnever used\n").unwrap();
+        let arguments = format!("wallet export 4e01fe61-python-copy --newest{flags}");
+        let (exit, lines, said) = run(dir.path(), None, &arguments);
+        let row = lines.iter().find(|it| it["key"] == "never used");
+        let outcome = row.and_then(|it| it["outcome"].as_str());
+        assert_eq!((exit, outcome), (code, unused), "{script}: {said}");
+    }
 }
