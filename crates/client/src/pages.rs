@@ -22,6 +22,9 @@ use crate::{
 
 /// For one page, which may have 16 MiB.
 const TIMEOUT: Duration = Duration::from_secs(60);
+/// An empty page proves no progress, so a liar could send them for ever. An honest one has searched ten
+/// million entries or more, unless its index is being built.
+const MAX_EMPTY_PAGES: u32 = 10_000;
 /// A page is verified on several threads, each with at least this many of its excerpts.
 const EXCERPTS_A_THREAD: usize = 16;
 
@@ -66,6 +69,8 @@ pub struct Pages {
     rest: Option<Query>,
     /// The index of the follower that is being asked.
     source: usize,
+    /// How many pages have come since the last that had an entry.
+    empty_pages: u32,
     ahead: Option<AbortOnDropHandle<Result<v1::EntriesPage, Error>>>,
 }
 
@@ -74,7 +79,7 @@ impl Client {
     /// [`follower_urls`](crate::Options::follower_urls). A follower can leave an entry out unnoticed, so
     /// never take absence from these pages to mean that a transaction has no position.
     pub fn find_entries(&self, query: Query) -> Pages {
-        Pages { client: self.clone(), rest: Some(query), source: 0, ahead: None }
+        Pages { client: self.clone(), rest: Some(query), source: 0, empty_pages: 0, ahead: None }
     }
 
     /// The first height whose log time is at least `time_ms`, or else the height after the newest. It is
@@ -125,11 +130,18 @@ impl Pages {
         let excerpts = self.verified(excerpts, query, &channel).await?;
         let heights = excerpts.iter().map(|it| it.header().height).chain([next_height]);
         if !heights.is_sorted_by(|earlier, later| earlier < later)
-            || next_height < query.from.plus((!is_last).into())
+            || next_height < query.from
+            || (next_height == query.from && !is_last)
         {
             return Err(Error::UNRELATED_PROOF);
         }
-        self.ahead = ahead;
+        let empty_pages = if excerpts.is_empty() { self.empty_pages + 1 } else { 0 };
+        if empty_pages > MAX_EMPTY_PAGES && !is_last {
+            let why =
+                format!("{MAX_EMPTY_PAGES} pages in a row were empty: ask for a shorter span");
+            return Err(Refusal::new(Code::Internal, why).into());
+        }
+        (self.ahead, self.empty_pages) = (ahead, empty_pages);
         Ok(Page { excerpts, next_height, searched_until_ms, is_last })
     }
 

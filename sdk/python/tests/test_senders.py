@@ -8,9 +8,11 @@ import subprocess
 import urllib.request
 from contextlib import ExitStack, aclosing, suppress
 
+import grpc
 import pytest
 
 from larkspur import Client, Invalid, Options, Refusal, SenderKey
+from larkspur.v1.follower_pb2 import EntriesPage, FindEntriesRequest
 
 KEYS = [SenderKey.generate() for _ in range(7)]
 CHOSEN = [key.public for key in KEYS[:2]]
@@ -115,3 +117,23 @@ async def test_pages_give_a_span_of_time_whichever_follower_is_down(dev, followe
         [process.wait() for process in followers.values()]
         with pytest.raises(Refusal, match="unreachable"):
             await anext(client.find_entries(CHOSEN, **span))
+
+
+async def test_a_search_ends_though_a_follower_would_send_empty_pages_for_ever(dev, monkeypatch):
+    async def creep(request, _context):
+        height = FindEntriesRequest.FromString(request).height
+        return EntriesPage(next_height=height + 1).SerializeToString()
+
+    monkeypatch.setattr("larkspur._pages._MAX_EMPTY_PAGES", 50)
+    methods = {"FindEntries": grpc.unary_unary_rpc_method_handler(creep)}
+    handler = grpc.method_handlers_generic_handler("larkspur.v1.Follower", methods)
+    server = grpc.aio.server(handlers=[handler])
+    url = f"http://127.0.0.1:{server.add_insecure_port('127.0.0.1:0')}"
+    await server.start()
+    async with Client(dev.committee, Options(follower_urls=[url])) as client:
+        pages = client.find_entries(CHOSEN)
+        for _ in range(50):
+            await anext(pages)
+        with pytest.raises(Refusal, match="in a row were empty"):
+            await anext(pages)
+    await server.stop(None)

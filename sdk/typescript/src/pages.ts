@@ -8,10 +8,12 @@ import type { Entry } from "./proof/batch.js";
 import type { Hex } from "./proof/codec.js";
 import { ensure } from "./proof/error.js";
 import type { Header } from "./proof/header.js";
-import { asRefusal } from "./refusal.js";
+import { asRefusal, Refusal } from "./refusal.js";
 
 /** For one page, which may have 16 MiB. */
 const TIMEOUT_MS = 60_000;
+/** An empty page proves no progress, so a liar could send them for ever. */
+const MAX_EMPTY_PAGES = 10_000;
 const NO_LIMIT = 2n ** 64n - 1n;
 
 export interface FindOptions {
@@ -64,11 +66,15 @@ export class Pages {
   /** It turns to the next follower when one fails, and throws the last refusal if all do. */
   async *all(): AsyncGenerator<Page, void> {
     const urls = [...this.followerUrls];
-    for (let failures = 0; ;) {
+    for (let failures = 0, emptyPages = 0; ;) {
       this.epochs.throwIfStopped();
       let page: Page;
       try {
         page = await this.#read(urls[0]!);
+        if (emptyPages === MAX_EMPTY_PAGES && page.batches.length === 0 && !page.isLast) {
+          const why = `${emptyPages} pages in a row were empty: ask for a shorter span.`;
+          throw new Refusal("internal", why);
+        }
       } catch (error) {
         this.#options.signal?.throwIfAborted();
         if (++failures === urls.length) throw asRefusal(error);
@@ -78,6 +84,7 @@ export class Pages {
       yield page;
       if (page.isLast) return;
       [this.#height, failures] = [page.nextHeight, 0];
+      emptyPages = page.batches.length === 0 ? emptyPages + 1 : 0;
     }
   }
 

@@ -118,3 +118,13 @@ test("it needs a follower, and a list of keys", async () => {
     assert.throws(() => client.follow({ senders: bad }), RangeError);
   }
 });
+
+test("a search ends though a follower would send empty pages for ever", async (t) => {
+  const { urls } = await serve(t, (response, url) => {
+    const next_height = Number(url.searchParams.get("height")) + 1;
+    response.end(JSON.stringify({ excerpts: [], next_height, searched_until_ms: 0 }));
+  });
+  const pages = new Client(committee, { followerUrls: urls }).findEntries({ senders });
+  for (let taken = 0; taken < 10_000; taken++) await pages.next();
+  await assert.rejects(pages.next(), /in a row were empty/);
+});

@@ -218,7 +218,7 @@ async fn a_search_from_before_the_log_of_a_follower_is_refused_and_not_cut_short
     assert_finds(&client, &chain, Query { since_ms: 5_000, ..query([0]) }).await;
 }
 
-/// Whatever it is asked, it gives this page.
+/// Whatever it is asked, it gives this page. With no `next_height`, it goes on by one height each time.
 struct Liar(v1::EntriesPage);
 
 #[tonic::async_trait]
@@ -234,9 +234,11 @@ impl Follower for Liar {
 
     async fn find_entries(
         &self,
-        _: Request<v1::FindEntriesRequest>,
+        request: Request<v1::FindEntriesRequest>,
     ) -> Result<Response<v1::EntriesPage>, Status> {
-        Ok(Response::new(self.0.clone()))
+        let creeping = request.get_ref().height.saturating_add(1);
+        let next_height = if self.0.next_height == 0 { creeping } else { self.0.next_height };
+        Ok(Response::new(v1::EntriesPage { next_height, ..self.0.clone() }))
     }
 }
 
@@ -266,16 +268,31 @@ async fn a_client_takes_no_page_with_a_false_or_unasked_entry() {
     ] {
         let excerpts = excerpts.into_iter().map(Into::into).collect();
         let liar = Liar(v1::EntriesPage { excerpts, next_height, ..Default::default() });
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let follower_urls = vec![format!("http://{}", listener.local_addr().unwrap())];
-        let router = Routes::new(FollowerServer::new(liar)).into_axum_router();
-        tokio::spawn(server::serve(listener, router, Default::default(), std::future::pending()));
-        let client =
-            Client::new(stage.committee.clone(), Options { follower_urls, ..Options::default() })
-                .unwrap();
+        let client = client_of(&stage, liar).await;
         match client.find_entries(asked.clone()).next().await {
             Ok(_) => assert!(is_true),
             Err(error) => assert!(!is_true && matches!(error, Error::FalseProof(_)), "{error}"),
         }
+    }
+}
+
+async fn client_of(stage: &Stage, liar: Liar) -> Client {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let follower_urls = vec![format!("http://{}", listener.local_addr().unwrap())];
+    let router = Routes::new(FollowerServer::new(liar)).into_axum_router();
+    tokio::spawn(server::serve(listener, router, Default::default(), std::future::pending()));
+    Client::new(stage.committee.clone(), Options { follower_urls, ..Options::default() }).unwrap()
+}
+
+#[tokio::test]
+async fn a_search_ends_though_a_follower_would_send_empty_pages_for_ever() {
+    let (stage, _) = Stage::new().await;
+    for (next_height, taken) in [(u64::MAX, 1), (0, 10_000)] {
+        let liar = Liar(v1::EntriesPage { next_height, ..Default::default() });
+        let mut pages = client_of(&stage, liar).await.find_entries(query([0]));
+        for _ in 0..taken {
+            pages.next().await.unwrap().unwrap();
+        }
+        assert!(pages.next().await.is_err());
     }
 }

@@ -14,6 +14,8 @@ from .v1.follower_pb2 import EntriesPage, FindEntriesRequest
 
 # For one page, which may have 16 MiB.
 _TIMEOUT_S = 60.0
+# An empty page proves no progress, so a liar could send them for ever.
+_MAX_EMPTY_PAGES = 10_000
 
 
 @dataclass(frozen=True, slots=True)
@@ -32,12 +34,15 @@ class Page:
 
 async def pages(followers: Members, request: FindEntriesRequest) -> AsyncGenerator[Page, None]:
     """Turns to the next follower when one fails, and raises the last refusal if all do."""
-    servers, failures = list(followers.servers), 0
+    servers, failures, empty_pages = list(followers.servers), 0, 0
     await followers.catch_up.give_the_ledger_a_head_start()
     while True:
         followers.catch_up.check_running()
         try:
             page = await _page(followers, servers[0], request)
+            if empty_pages == _MAX_EMPTY_PAGES and not (page.excerpts or page.is_last):
+                why = f"{empty_pages} pages in a row were empty: ask for a shorter span"
+                raise Refusal("internal", why)
         except Refusal:
             servers, failures = [*servers[1:], servers[0]], failures + 1
             if failures == len(servers):
@@ -47,6 +52,7 @@ async def pages(followers: Members, request: FindEntriesRequest) -> AsyncGenerat
         if page.is_last:
             return
         request.height, failures = page.next_height, 0
+        empty_pages = 0 if page.excerpts else empty_pages + 1
 
 
 async def _page(followers: Members, server: Server, request: FindEntriesRequest) -> Page:
