@@ -243,11 +243,11 @@ async fn look_up(client: &Client, listed: &Listed) -> Result<Finding> {
         Held::Transaction(transaction) => while_busy(async || client.fate(transaction).await).await,
         Held::Id(_) => Ok(Fate::Unknown),
     };
-    let (mut inclusion, absence) = match unless_pruned(fate)? {
+    let (mut inclusion, absence) = match unless_unanswerable(fate)? {
         Some(Fate::Settled(inclusion)) => (Some(*inclusion), None),
         Some(Fate::Dead(proof)) => (None, Some(proof)),
         Some(Fate::Unknown) | None => (
-            unless_pruned(while_busy(async || client.inclusion(Key::Id(id)).await).await)?
+            unless_unanswerable(while_busy(async || client.inclusion(Key::Id(id)).await).await)?
                 .flatten(),
             None,
         ),
@@ -261,7 +261,7 @@ async fn look_up(client: &Client, listed: &Listed) -> Result<Finding> {
             // Ids are forgotten sooner than positions.
             inclusion = match &saved {
                 Inclusion::Certified(held) => {
-                    unless_pruned(while_busy(async || client.check(held).await).await)?
+                    unless_unanswerable(while_busy(async || client.check(held).await).await)?
                 }
                 _ => Some(saved.clone()),
             };
@@ -281,10 +281,11 @@ async fn look_up(client: &Client, listed: &Listed) -> Result<Finding> {
     })
 }
 
-/// One transaction that is too old to ask about must not cost the report of all the others.
-fn unless_pruned<T>(answer: std::result::Result<T, Error>) -> Result<Option<T>> {
+/// One transaction must not cost the report of all the others: one that is too old to ask about, or that
+/// only the ledger could prove dead, while a follower is in its place.
+fn unless_unanswerable<T>(answer: std::result::Result<T, Error>) -> Result<Option<T>> {
     match answer {
-        Err(error) if error.code() == Some(Code::Pruned) => Ok(None),
+        Err(error) if matches!(error.code(), Some(Code::Pruned | Code::ReadOnly)) => Ok(None),
         answer => answer.map(Some).map_err(user::explain),
     }
 }
@@ -323,4 +324,18 @@ fn summarise(
     Err(Failure::new(Exit::Unknown, error).advise(
         "run it again later, with --overwrite. Sign no replacement for one that is not dead",
     ))
+}
+
+#[cfg(test)]
+mod tests {
+    use larkspur_client::Refusal;
+
+    use super::*;
+
+    #[test]
+    fn a_question_that_the_server_cannot_answer_leaves_only_its_own_line_unknown() {
+        let after = |code: Code| unless_unanswerable::<()>(Err(Refusal::from(code).into())).ok();
+        let codes = [Code::Pruned, Code::ReadOnly, Code::Unreachable];
+        assert_eq!(codes.map(after), [Some(None), Some(None), None]);
+    }
 }
