@@ -31,7 +31,8 @@ const MAX_REMEMBERED_ORDERS: usize = 100_000;
 pub enum Payment {
     /// It was paid, once.
     Paid(Paid),
-    /// All its attempts are proved dead. Only now is it safe to pay in another way.
+    /// All its attempts are proved dead. Only now is it safe to pay in another way, and only if no
+    /// copy of the order has ever had more `tries`, or will have.
     Lapsed,
     /// It may have been paid, or may yet be. Call again with the same order.
     Unknown {

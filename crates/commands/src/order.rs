@@ -13,7 +13,7 @@ use crate::{
 
 /// Save an order, which `pay` then pays at most once
 ///
-/// It signs and sends nothing. An order with another deadline or payload is another payment, so this
+/// It signs and sends nothing. An order with any change but to its tries is another payment, so this
 /// never replaces a file, and fails if the file holds another order.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  larkspur order 'pay 5 to Bo' --key me.key --name 17 \

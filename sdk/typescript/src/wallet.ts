@@ -30,7 +30,10 @@ const MAX_REMEMBERED_ORDERS = 100_000;
 /** What has become of an order (O5). */
 export type Payment =
   | ({ readonly status: "paid" } & Paid)
-  /** All its attempts are proved dead. Only now is it safe to pay in another way. */
+  /**
+   * All its attempts are proved dead. Only now is it safe to pay in another way, and only if no
+   * copy of the order has ever had more `tries`, or will have.
+   */
   | { readonly status: "lapsed" }
   /**
    * It may have been paid, or may yet be: call again with the same order. From `retryAtMs`, which is

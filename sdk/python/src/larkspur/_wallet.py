@@ -32,7 +32,8 @@ _MAX_REMEMBERED_ORDERS = 100_000
 
 @dataclass(frozen=True, slots=True)
 class Lapsed:
-    """All the order's attempts are proved dead. Only now is it safe to pay in another way."""
+    """All the order's attempts are proved dead. Only now is it safe to pay in another way, and
+    only if no copy of the order has ever had more `tries`, or will have."""
 
 
 @dataclass(frozen=True, slots=True)

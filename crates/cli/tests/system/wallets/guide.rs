@@ -11,13 +11,14 @@ async fn main() -> Result<(), Box<dyn Error>> {
     if let Ok(mut file) = fs::File::create_new("order-17.lkor") {
         let deadline_ms = UNIX_EPOCH.elapsed()?.as_millis() as u64 + 120_000;
         let new = Order::new(committee.network(), key.public(), "order 17", deadline_ms, "pay 5, order 17");
-        file.write_all(&Order { tries: 24, ..new }.to_bytes()).and_then(|()| file.sync_all())?;
+        file.write_all(&Order { tries: 24, ..new }.to_bytes())?;
     }
 
-    // A server pays only what it has read back. However many run, and wherever they crash, it is paid once.
+    // A server pays only what it has read back and synced. However many run, and wherever they crash, it is paid once.
     let server = async || -> Result<(), Box<dyn Error>> {
         let client = Client::new(committee.clone(), Options::default())?;
         let order = Order::from_bytes(fs::read("order-17.lkor")?)?;
+        ["order-17.lkor", "."].iter().try_for_each(|it| fs::File::open(it)?.sync_all())?;
         let payment = Wallet::new(client.clone(), key.clone()).pay(&order).await?;
         let Payment::Paid(paid) = payment else { return Err(format!("not paid yet: {payment:?}").into()) };
         println!("confirmed at {}", paid.position);
