@@ -645,6 +645,7 @@ fn every_key_of_the_configuration_is_documented_with_its_default() {
         key_command: vec![String::new()],
         next_key_command: vec![String::new()],
         joins_later: true,
+        payload_congestion_control: larkspur_member::PayloadCongestionControl::Bbr,
         archives: vec![String::new()],
         tls: Some(TlsFiles { certificate: "c".into(), key: "k".into() }),
         ..Config::new(address, address, address)
