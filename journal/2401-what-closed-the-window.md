@@ -18,7 +18,7 @@ The simulator showed the first only once its connections could start slowly (`me
 | A queue on the links sheds no backlog for 400 ms. | Every burst on cold connections makes one. |
 | The target is a sixth of the delay without load, from 30 to 50 ms. | Slow machines lengthen that delay, and add jitter. |
 | After 1.5 s over its target, the window narrows below its floor. If the rate falls and the queue stays, that queue is a *residual*, and no longer counts. | Only an experiment tells a false queue from a real one. If it was real, light clients gain. |
-| A lane sends at most a full block at once. | The end of a stall freed whole shares in one millisecond. |
+| On round trips under 40 ms, a lane sends at most a full block at once. | The end of a stall freed whole shares in one millisecond. At first the rule held on any round trip, as in the runs below. On one of 70 ms it took a single busy lane's median from 263 to 316 ms, and failed a test. |
 
 ## Before and after
 

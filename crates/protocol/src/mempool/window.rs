@@ -58,9 +58,11 @@ pub const REOPEN_MS: u64 = 2_000;
 /// high load. Cold connections and the backlog of a failed view make such queues, and both need load
 /// to pass. So the window waits or narrows gently, and opens further as soon as the queue is gone.
 const TRANSIENT_MS: u64 = 1_000;
-/// However short the round trip, a lane sends at most a full block at once, and then one in each such time.
+/// On short round trips, a lane sends at most a full block at once, and then one in each such time.
 /// The end of a stall frees a whole share, while the other members still hold the last one.
 const BURST_MS: u64 = 20;
+/// From this round trip on, one busy lane needs several blocks in flight, and that limit would slow it.
+const SHORT_TRIP_MS: u64 = 2 * BURST_MS;
 const SAMPLE_MS: u64 = 50;
 /// Rates are means over this many samples. A sample takes at least two thirds of a round trip, so
 /// that is twice the time in which a change of the window shows.
@@ -181,7 +183,11 @@ impl Window {
     /// lanes take turns to fill their links while the others' are idle.
     pub fn paced(&self, lane: MemberId, interval_ms: u64, round_trip_ms: u64) -> u64 {
         let paced = self.pace(lane, interval_ms.max(1), round_trip_ms);
-        paced.saturating_sub(self.ahead_of_pace).min(self.full_block().saturating_sub(self.burst))
+        let room = match round_trip_ms < SHORT_TRIP_MS {
+            true => self.full_block().saturating_sub(self.burst),
+            false => u64::MAX,
+        };
+        paced.saturating_sub(self.ahead_of_pace).min(room)
     }
 
     fn full_block(&self) -> u64 {
@@ -208,7 +214,8 @@ impl Window {
         self.ahead_of_pace = self.ahead_of_pace.saturating_sub(due);
         self.burst =
             self.burst.saturating_sub(self.full_block().saturating_mul(passed_ms) / BURST_MS);
-        self.ahead_of_pace > 0 || 2 * self.burst > self.full_block()
+        self.ahead_of_pace > 0
+            || (round_trip_ms < SHORT_TRIP_MS && 2 * self.burst > self.full_block())
     }
 
     /// The most that may wait for a lane that `holds` so much, if work queues at a quorum or at this
