@@ -84,9 +84,13 @@ fn known_issue_bundles_that_half_of_the_members_lack_depose_honest_leaders_under
 #[test]
 fn bundles_that_half_of_the_members_lack_depose_no_leader_without_load() {
     let scenario = limited(300, 10, &[Halves, Abstain, FalseComplaints]);
-    for shift in (1..=40).rev() {
-        assert_nobody_deposed(&play(&Scenario { seed: shift << 40, ..scenario.clone() }));
-    }
+    let scenarios = (1..=40).map(|shift| Scenario { seed: shift << 40, ..scenario.clone() });
+    let scenarios = Vec::from_iter(scenarios);
+    std::thread::scope(|scope| {
+        for share in scenarios.chunks(5) {
+            scope.spawn(move || share.iter().for_each(|it| assert_nobody_deposed(&play(it))));
+        }
+    });
 }
 
 /// About twice what the links can carry is offered.
