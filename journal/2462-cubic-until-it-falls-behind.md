@@ -25,7 +25,7 @@ Ten members on 32 cores, with real packets, three runs each, alternately with th
 
 BBR is the faster for ten seconds, and then steps up by 22 to 31 ms, as in journal 006. Its p99 rises too, probably because it probes the round trip every ten seconds with four packets in flight. We had hoped for 10 ms now that votes have their own connection. So it cannot be the default.
 
-CUBIC with a documented setting would leave the collapse in place for whoever has not read that. So by default each link starts on CUBIC, and moves to BBR for ten minutes once it has fallen behind three times in 10 s.
+CUBIC with a documented setting would leave the collapse in place for whoever has not read that. So we built `auto`, in which each link starts on CUBIC, and moves to BBR for ten minutes once it has fallen behind three times in 10 s.
 
 The same command with `--loss 0.5 --seconds 25`, and nobody down. The parent ran for 10 s.
 
@@ -42,9 +42,14 @@ The same command with `--loss 0.5 --seconds 25`, and nobody down. The parent ran
 |---|---|
 | The kernel's window, from `TCP_INFO` | Built, and it worked. But none of our libraries reads that without unsafe code in our crate, so it was not kept. |
 | The backlog in the link's queue | A slow peer or a full link has one too, and BBR would only add its pacing. |
-| A probe on the control connection leaves 100 ms after a piece, is answered promptly, and finds the piece unread | Chosen. Only TCP's own window delays one connection and not the other. |
+| A probe on the control connection leaves 100 ms after a piece, is answered promptly, and finds the piece unread | Chosen. We took it that only TCP's own window delays one connection and not the other. |
 
 The tables above are from a version that judged this at its next tick, and did not count the pieces that were still queued. It missed bursts.
+
+## Why it is not the default
+
+On 31 machines that lost no packets, at 250,000 to 350,000 a second, `auto` moved 112 to 230 of 930 links to BBR. Its runs also looked worse than CUBIC's ([journal 2396](2396-where-the-time-goes-after-the-first-changes.md)).
+So we guessed wrong that only TCP's window lets a probe overtake payloads. The default is CUBIC, **and with it the collapse remains**. A signal that shows loss itself would end that.
 
 ## Bursts
 

@@ -265,7 +265,7 @@ These twenty decisions still shape the design. The sections after this one list 
 - [2440](2440-check-signatures-on-arrival.md) Signatures are checked when a bundle arrives, which saves 3 to 20 ms for as many checks. Fixed rows halved the rate of one busy lane, so its row still turns.
 - [2460](2460-a-thread-for-the-replica-and-one-pool.md) The replica has a thread, and checks a lower priority. On one full machine the result was mixed.
 - [2461](2461-frames-in-pieces.md) Frames travel in pieces, each a sign of life, and a member whose payloads are stuck gives up the lead.
-- [2462](2462-cubic-until-it-falls-behind.md) BBR costs 25 ms, and CUBIC collapses under loss, so each link changes when it must.
+- [2462](2462-cubic-until-it-falls-behind.md) BBR costs 25 ms, and CUBIC collapses under loss, so a link can change when it must. That is off by default, as it also moves busy links.
 - [2463](2463-a-budget-that-follows-the-uplinks-queue.md) Readers of the old log and posting share a budget that needs no setting.
 - [2440](2440-check-signatures-on-arrival.md) Signatures are checked when a bundle arrives, which saves 3 to 20 ms in the simulator, and costs 13% more CPU for checks at a low rate. Fixed rows halved the rate of one busy lane, so its row still turns.
 

@@ -81,7 +81,7 @@ pub struct Config {
     /// machine's cores.
     pub link_threads: Option<NonZero<usize>>,
     /// TCP's congestion control for the connections that carry transactions to other members.
-    #[serde(default, skip_serializing_if = "PayloadCongestionControl::is_auto")]
+    #[serde(default, skip_serializing_if = "PayloadCongestionControl::is_default")]
     pub payload_congestion_control: PayloadCongestionControl,
     /// Addresses that replace those in the committee file, by a member's name, or by its number in
     /// the first file.

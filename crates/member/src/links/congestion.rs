@@ -2,8 +2,8 @@
 //!
 //! CUBIC sends each bundle at once, so it is the faster on a clean link. But it shrinks its window at
 //! every lost packet and after every pause, and a lossy link then carries too little. BBR does neither,
-//! but paces every bundle. So a connection uses BBR only once CUBIC has shown that it cannot keep up
-//! (journal 2462).
+//! but paces every bundle. So with `auto` a connection uses BBR only once CUBIC has shown that it
+//! cannot keep up (journal 2462).
 
 use std::{collections::VecDeque, io, os::fd::OwnedFd, sync::Once, time::Duration};
 
@@ -24,9 +24,12 @@ const RETRY_AFTER: Duration = Duration::from_secs(600);
 #[serde(rename_all = "lowercase")]
 pub enum PayloadCongestionControl {
     /// CUBIC, and BBR on each link on which that cannot keep up.
-    #[default]
+    // Keeps a committee confirming at 0.5% loss, where CUBIC alone collapses. Off because it also moves
+    // links that lose nothing under a high load, and those runs were slower. Turn it on wherever links
+    // between members can lose packets (journals 2396 and 2462).
     Auto,
     /// Always CUBIC.
+    #[default]
     Cubic,
     /// Always BBR.
     // Gains the seconds that `auto` takes to notice loss. Off because its pacing delays confirmations on
@@ -35,8 +38,8 @@ pub enum PayloadCongestionControl {
 }
 
 impl PayloadCongestionControl {
-    pub(crate) fn is_auto(&self) -> bool {
-        *self == Self::Auto
+    pub(crate) fn is_default(&self) -> bool {
+        *self == Self::default()
     }
 }
 
@@ -76,7 +79,8 @@ impl Switch {
         if setting == PayloadCongestionControl::Bbr {
             CongestionControl::Bbr.apply(&socket).unwrap_or_else(warn);
         }
-        setting.is_auto().then(|| Self { socket, chooser: Chooser::default() })
+        (setting == PayloadCongestionControl::Auto)
+            .then(|| Self { socket, chooser: Chooser::default() })
     }
 
     /// Returns the algorithm that it has changed to, if any.
