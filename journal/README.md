@@ -218,6 +218,7 @@ These twenty decisions still shape the design. The sections after this one list 
 
 ## Performance
 
+- [2396](2396-where-the-time-goes-after-the-first-changes.md) The same after the first changes to leaders, checks, links and the window. The highest rate has not been shown to rise, and CUBIC stays the default.
 - [2392](2392-where-the-time-goes-before-the-pipeline.md) Where the time goes on 31 and 100 machines, beside the limit and two peers, before the members' coordination was changed.
 - [920](920-what-held-the-memory-under-a-flood-of-copies.md) Under a flood of copies, memory went to certified blocks and to each thread's empty pages.
 - [005](005-how-much-to-coalesce.md) A block every 32 ms balances latency against CPU.
