@@ -11,7 +11,7 @@ use rustls::{
         AlwaysResolvesClientRawPublicKeys, Resumption,
         danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier},
     },
-    crypto::{CryptoProvider, aws_lc_rs, verify_tls13_signature_with_raw_key},
+    crypto::{CryptoProvider, SupportedKxGroup, aws_lc_rs, verify_tls13_signature_with_raw_key},
     pki_types::{CertificateDer, PrivatePkcs8KeyDer, ServerName, UnixTime},
     server::{
         AlwaysResolvesServerRawPublicKeys, NoServerSessionStorage,
@@ -30,9 +30,19 @@ const SECRET_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\
 
 /// Both ends of the handshake, for one member.
 pub fn endpoints(committee: &Arc<Committee>, keys: &Keys) -> (TlsConnector, TlsAcceptor) {
+    // With this hybrid, recorded traffic stays secret unless both X25519 and ML-KEM are broken.
+    endpoints_with(&[aws_lc_rs::kx_group::X25519MLKEM768], committee, keys)
+}
+
+fn endpoints_with(
+    key_exchanges: &[&'static dyn SupportedKxGroup],
+    committee: &Arc<Committee>,
+    keys: &Keys,
+) -> (TlsConnector, TlsAcceptor) {
     const SUPPORTED: &str = "the provider has TLS 1.3 and Ed25519";
     let mut provider = aws_lc_rs::default_provider();
     provider.cipher_suites = vec![aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256];
+    provider.kx_groups = key_exchanges.to_vec();
     let provider = Arc::new(provider);
     let secret = PrivatePkcs8KeyDer::from([SECRET_PREFIX, keys.identity_seed()].concat());
     let secret = aws_lc_rs::sign::any_eddsa_type(&secret).expect(SUPPORTED);
@@ -142,4 +152,42 @@ impl ClientCertVerifier for Pinned {
     }
 
     ed25519_with_tls13_only!();
+}
+
+#[cfg(test)]
+mod tests {
+    use aws_lc_rs::{DEFAULT_KX_GROUPS, kx_group};
+    use larkspur_proof::fixtures::Fixture;
+    use rustls::NamedGroup;
+
+    use super::*;
+
+    /// The key exchange that results when a member calls a peer with these groups, and when it is called.
+    async fn agreed_with(groups: &[&'static dyn SupportedKxGroup]) -> [Option<NamedGroup>; 2] {
+        let committee = Fixture::new(4).committee;
+        let keys = |seed| Keys::from_seeds(Fixture::seed(seed), Fixture::seed(seed));
+        let (member, peer) =
+            (endpoints(&committee, &keys(0)), endpoints_with(groups, &committee, &keys(1)));
+        let meet = async |caller: TlsConnector, called: TlsAcceptor| {
+            let (near, far) = tokio::io::duplex(1 << 16);
+            let call = caller.connect("member".try_into().unwrap(), near);
+            let (stream, _) = tokio::try_join!(call, called.accept(far)).ok()?;
+            Some(stream.get_ref().1.negotiated_key_exchange_group()?.name())
+        };
+        [meet(member.0, peer.1).await, meet(peer.0, member.1).await]
+    }
+
+    #[tokio::test]
+    async fn a_peer_with_only_classical_key_exchange_is_refused() {
+        let classical = [kx_group::X25519, kx_group::SECP256R1, kx_group::SECP384R1];
+        assert_eq!(agreed_with(&classical).await, [None; 2]);
+    }
+
+    /// Members of 0.2.0 offer the library's default groups.
+    #[tokio::test]
+    async fn a_peer_that_also_offers_classical_key_exchange_gets_the_hybrid() {
+        for groups in [DEFAULT_KX_GROUPS, &[kx_group::X25519, kx_group::X25519MLKEM768]] {
+            assert_eq!(agreed_with(groups).await, [Some(NamedGroup::X25519MLKEM768); 2]);
+        }
+    }
 }
