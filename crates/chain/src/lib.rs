@@ -13,7 +13,7 @@
 //! | `slots.rs` | what a certified batch may hold, for followers and the ledger alike | G4, G5 |
 //! | `derive.rs`, `claims.rs` | what a block becomes | S1 to S6 |
 //! | `manifest.rs`, `bundle_version.rs`, `assembly.rs`, `bare.rs` | what sequencing reads of a bundle, and the batch's version | M1, S7 |
-//! | `partial.rs` | how a batch is proved without some of its payloads | S8, S9 |
+//! | `partial.rs`, `held.rs` | how a batch is proved without some of its payloads | S8, S9 |
 //! | `log.rs` | how the log grows, and which certified batches are accepted | S5, C5 |
 //! | `bound.rs` | which batches a member needs | R18 |
 //! | `checkpoint.rs`, `start.rs` | where a member with an empty disk may start | R4 |
@@ -34,6 +34,7 @@ mod durable;
 mod halt;
 mod hashing;
 mod header_chain;
+mod held;
 mod jobs;
 mod kept;
 mod lane;
@@ -63,6 +64,7 @@ pub use durable::{
 };
 pub use halt::Halt;
 pub use header_chain::{Discontinuity, HeaderChain};
+pub use held::HeldBatch;
 pub use jobs::{Deriver, Indexed, Indexer};
 pub use kept::Kept;
 pub use lane::Lane;

@@ -124,6 +124,13 @@ impl PartialBatch {
         })
     }
 
+    /// The size of its ids, and of the transactions that are here.
+    pub fn data_bytes(&self) -> usize {
+        let whole = self.parts.iter().filter_map(|(_, held)| Some(&held.as_ref()?.transactions));
+        let here = whole.chain([&self.leading]).flat_map(|it| it.iter());
+        size_of_val(self.entries.ids()) + here.map(|tx| tx.bytes().len()).sum::<usize>()
+    }
+
     /// The numbers of the parts that are bare.
     pub fn bare_parts(&self) -> impl Iterator<Item = u32> {
         (0..).zip(&self.parts).filter(|(_, (_, held))| held.is_none()).map(|(number, _)| number)

@@ -163,7 +163,7 @@ impl Member {
 
     fn adopt_bare(&mut self, batch: &Batch) -> Result<(), Halt> {
         let sent = PartialBatch::from_bytes(PartialBatch::bare(batch).to_bytes()).unwrap();
-        self.log.adopt_partial(&sent).map(|checkpoint| self.state = checkpoint.state)
+        self.log.adopt(&sent.into()).map(|(checkpoint, _)| self.state = checkpoint.state)
     }
 }
 

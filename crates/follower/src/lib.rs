@@ -63,7 +63,10 @@ impl Follower {
             Store::open(dir, config.committee.clone(), options)?;
         let known = epochs::load(&config.data, &config.committee)?;
         let epoch = recovered.certified.as_ref().map_or(0, |last| last.header().epoch);
-        let validator = Validator::after(known.nearest(epoch), recovered.certified.as_ref());
+        let validator = Validator::after(
+            known.nearest(epoch),
+            recovered.certified.as_ref().and_then(|it| it.whole()),
+        );
         let tip = recovered.certified.map(|batch| batch.header().clone());
         let tip = tip.unwrap_or_else(|| Header::genesis(&config.committee));
         let shared = Arc::new(Shared::new(config, known, backend, reader, ids.clone(), tip)?);

@@ -63,7 +63,7 @@ impl Shared {
             let entry = index.checked_sub(batch.header().first_index)?.try_into().ok()?;
             batch.preconfirmation(entry).map(Claim::from)
         };
-        let recent = || entry_of(&self.log.recent_with_index(index)?);
+        let recent = || entry_of(self.log.recent_with_index(index)?.whole()?);
         if let Some(claim) = entry_of(newest).or_else(recent) {
             return Ok(Some(claim));
         }

@@ -33,8 +33,6 @@ impl Encoding {
 /// A batch in memory, with the encodings that some feed has asked for.
 pub(crate) struct Cached {
     pub batch: Batch,
-    /// The size of its transactions.
-    pub bytes: usize,
     /// Indexed by `headers_only`, and then by `json`.
     encodings: [[OnceLock<Bytes>; 2]; 2],
     /// Held by the one thread that is encoding the whole batch.
@@ -45,9 +43,8 @@ pub(crate) struct Cached {
 
 impl Cached {
     pub fn new(batch: Batch) -> Self {
-        let bytes = batch.data_bytes();
         let (encodings, encoder, by_sender) = Default::default();
-        Self { batch, bytes, encodings, encoder, by_sender }
+        Self { batch, encodings, encoder, by_sender }
     }
 
     /// The live slots of one sender.

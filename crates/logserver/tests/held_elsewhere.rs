@@ -22,11 +22,8 @@ fn a_bare_part_sends_a_client_to_another_member_until_its_payload_has_come() {
     commit(vec![Record::PartialBatch(PartialBatch::bare(&batch)), certificate]);
 
     let log = Log::new(reader, ids).unwrap();
-    let refusals = [
-        log.batch(Height(1)).err(),
-        log.batch_bytes(Height(1)).err(),
-        log.batch_with_index(0).err(),
-    ];
+    let refusals =
+        [log.batch(Height(1)).err(), log.batch_bytes(Height(1)).err(), log.entry(0).err()];
     assert_eq!(refusals.map(|it| it.map(|it| it.code)), [Some(Code::CatchingUp); 3]);
     assert_eq!(log.certified(Height(1)).unwrap(), batch.certified);
 

@@ -27,6 +27,7 @@ const REQUEST_LIFETIME: Duration = Duration::from_secs(1);
 pub struct Request {
     pub from: Height,
     pub count: u8,
+    pub bare_parts: bool,
     pub arrived: Instant,
 }
 
@@ -38,11 +39,12 @@ pub struct Server {
 }
 
 impl Server {
-    /// Serves the peer's requests, one at a time. A damaged batch counts as lacking.
+    /// Serves the peer's requests, one at a time. A damaged batch counts as lacking, and so does one with
+    /// a bare part if the peer needs it whole.
     pub async fn run(self, mut requests: mpsc::Receiver<Request>) -> Option<()> {
         let (queue, turn) = (self.links.queue(self.peer), Arc::new(Semaphore::new(1)));
         loop {
-            let Request { from, count, .. } = next_alive(&mut requests).await?;
+            let Request { from, count, bare_parts, .. } = next_alive(&mut requests).await?;
             for height in (0..count).map(|step| from.plus(step.into())) {
                 // The replica gives this back once it has taken the tokens for the last batch.
                 let turn = turn.clone().acquire_owned().await.ok()?;
@@ -51,19 +53,26 @@ impl Server {
                     sleep(Duration::from_millis(2)).await;
                 }
                 let reader = self.reader.clone();
-                let read = spawn_blocking(move || reader.batch_bytes(height).ok().flatten());
+                let read = spawn_blocking(move || read(&reader, height, bare_parts));
                 let batch = read.await.ok().flatten();
-                let bytes = batch.as_ref().map_or(0, |it| it.len()).max(LEAST_SERVED_BYTES);
+                let bytes = batch.as_ref().map_or(0, Frame::bytes).max(LEAST_SERVED_BYTES);
                 let event = Event::Served(self.peer, bytes);
                 self.inputs.send(Input::holding(turn, event)).await.ok()?;
                 let Some(batch) = batch else {
                     queue.push(Frame::of(&Message::Lacking(height)));
                     break;
                 };
-                queue.push(Frame::of_batch(&batch));
+                queue.push(batch);
             }
         }
     }
+}
+
+fn read(reader: &Reader, height: Height, bare_parts: bool) -> Option<Frame> {
+    Some(match bare_parts {
+        true => Frame::of_partial_batch(&reader.bare_bytes(height).ok()??),
+        false => Frame::of_batch(&reader.batch_bytes(height).ok()??),
+    })
 }
 
 async fn next_alive(requests: &mut mpsc::Receiver<Request>) -> Option<Request> {
@@ -84,7 +93,9 @@ mod tests {
         let (sender, mut requests) = mpsc::channel(2);
         for from in [Height(1), Height(2)] {
             sleep(REQUEST_LIFETIME).await;
-            sender.try_send(Request { from, count: 1, arrived: Instant::now() }).unwrap();
+            sender
+                .try_send(Request { from, count: 1, bare_parts: false, arrived: Instant::now() })
+                .unwrap();
         }
         assert_eq!(next_alive(&mut requests).await.unwrap().from, Height(2));
     }

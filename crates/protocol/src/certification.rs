@@ -1,8 +1,8 @@
 //! The timing of certificates: how long a batch waits for its own quorum (C4), when shares are
 //! repeated (C6), and when certificates count as late.
 
-use larkspur_chain::Halt;
-use larkspur_proof::{Batch, Height};
+use larkspur_chain::{Halt, HeldBatch};
+use larkspur_proof::Height;
 use larkspur_safety::Safety;
 
 use crate::{clock::Repeat, context::Context, disk::is_backed_up};
@@ -55,7 +55,7 @@ impl Certification {
     }
 
     /// Lets clients be told of the next certified batch.
-    pub fn publish(&mut self, cx: &mut Context, batch: Batch) {
+    pub fn publish(&mut self, cx: &mut Context, batch: HeldBatch) {
         (self.advanced_ms, self.waiting_since_ms) = (cx.clock.now_ms, None);
         cx.outbox.publish(batch);
     }

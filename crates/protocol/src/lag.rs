@@ -28,6 +28,11 @@ pub fn is_caught_up(cx: &Context, safety: &Safety) -> bool {
     safety.has_joined() && !is_behind_by(safety, BEHIND_BATCHES + distance_batches(cx))
 }
 
+/// Bare parts (R21): whether the member fetches only the ids of the batches that it lacks.
+pub fn takes_bare_parts(cx: &Context, safety: &Safety) -> bool {
+    cx.log_rate.is_high() && safety.may_adopt_bare_parts()
+}
+
 /// Whether it has caught up and may sign.
 pub fn is_voting(cx: &Context, safety: &Safety) -> bool {
     is_caught_up(cx, safety) && !safety.signer().is_recovering()

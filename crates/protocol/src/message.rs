@@ -162,7 +162,7 @@ messages! {
     38 => FinalWanted,
     /// "This epoch has closed, and I have left it" (N5).
     40 [CLOSING_BYTES] => Closed(proof: ClosingProof),
-    /// The manifest of the next bundle of the sender's bulk lane. No member sends this or the next six yet.
+    /// The manifest of the next bundle of the sender's bulk lane. No member sends this or the next yet.
     41 => Manifest(manifest: Arc<Manifest>),
     /// The manifest of a bundle that was asked for, and the block of the request.
     42 => FetchedManifest(block: Option<BlockId>, manifest: Arc<Manifest>),
@@ -214,6 +214,12 @@ impl Message {
                 | Self::Part(..)
                 | Self::Unacknowledged(..)
         )
+    }
+
+    /// Writes a [`Message::PartialBatch`] from that batch's encoding.
+    pub fn write_partial_batch(batch: &[u8], out: &mut Vec<u8>) {
+        out.push(43);
+        out.extend_from_slice(batch);
     }
 
     /// Writes a [`Message::Batch`] from the batch's own encoding, which saves hashing it.

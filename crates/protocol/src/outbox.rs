@@ -3,7 +3,8 @@
 
 use std::ops::Deref;
 
-use larkspur_proof::{Batch, ClosingProof, Height, MemberId, TxId};
+use larkspur_chain::HeldBatch;
+use larkspur_proof::{ClosingProof, Height, MemberId, TxId};
 use larkspur_safety::{Check, Durable, EarlyBatch, Job, PendingSync};
 
 use crate::{Action, Message, Reason, Recipient, message::NonVoting};
@@ -73,15 +74,15 @@ impl Outbox {
         self.actions.push(Action::Run(job));
     }
 
-    pub fn serve(&mut self, to: MemberId, from: Height, count: u8) {
-        self.actions.push(Action::Serve { to, from, count });
+    pub fn serve(&mut self, to: MemberId, from: Height, count: u8, bare_parts: bool) {
+        self.actions.push(Action::Serve { to, from, count, bare_parts });
     }
 
     pub fn read_ledger(&mut self, from: Height, count: u8) {
         self.actions.push(Action::ReadLedger { from, count });
     }
 
-    pub fn publish(&mut self, batch: Batch) {
+    pub fn publish(&mut self, batch: HeldBatch) {
         self.actions.push(Action::Publish(batch));
     }
 

@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 
 use larkspur_chain::BlockId;
-use larkspur_safety::{Appended, Safety};
+use larkspur_safety::Safety;
 
 use crate::{
     Load,
@@ -58,9 +58,8 @@ impl Peak {
 }
 
 impl Scale {
-    pub fn on_appended(&mut self, Appended { checkpoint, entries }: &Appended, now_ms: u64) {
-        let load = Load { transactions: entries.count() as usize, bytes: entries.bytes() };
-        self.add(Appending { now_ms, log_time_ms: checkpoint.state.log_time_ms }, load);
+    pub fn on_appended(&mut self, load: Load, log_time_ms: u64, now_ms: u64) {
+        self.add(Appending { now_ms, log_time_ms }, load);
     }
 
     /// A batch counts only while it is recent by both clocks. A member that works off a backlog sees

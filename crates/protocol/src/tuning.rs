@@ -37,6 +37,9 @@ pub struct Tuning {
     pub spare_checkers: Option<usize>,
     /// The least that others have for their checks of a block, before this member steps in.
     pub check_grace_ms: u64,
+    /// While the log grows by this many Mbit/s, a member that is behind fetches only the ids of what it
+    /// has missed (R21). The default is 500. Set it lower if this member's link is slower than that.
+    pub bare_parts_from_mbit: Option<u64>,
 }
 
 impl Default for Tuning {
@@ -53,6 +56,7 @@ impl Default for Tuning {
             silence_ms: 300,
             spare_checkers: None,
             check_grace_ms: 35,
+            bare_parts_from_mbit: None,
         }
     }
 }
@@ -63,6 +67,11 @@ impl Tuning {
     pub(crate) fn for_members(self, members: usize) -> Self {
         let scaled = |ms: u64| ms.max(ms.saturating_mul(members as u64) / 48);
         Self { block_ms: scaled(self.block_ms), bundle_ms: scaled(self.bundle_ms), ..self }
+    }
+
+    /// No rate is high by default, until every reader can do without payloads.
+    pub(crate) fn high_rate_mbit(&self) -> u64 {
+        self.bare_parts_from_mbit.unwrap_or(u64::MAX)
     }
 
     /// Terms (E2): how long this member keeps the lead. It is the operator who says that a member is

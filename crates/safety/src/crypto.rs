@@ -2,7 +2,7 @@
 
 use std::{ops::Deref, sync::Arc};
 
-use larkspur_chain::{Ballot, Statement};
+use larkspur_chain::{Ballot, HeldBatch, Statement};
 use larkspur_proof::{
     Batch, CertifiedHeader, CertifyingSecret, Committee, Committees, Digest, MEMBER_DOMAIN,
     MemberId, MemberSet, MultiSignature, SecretKey, Share, Signature,
@@ -237,6 +237,15 @@ impl Authenticator {
             && batch.entries.count() == header.count
             && Batch::checkpoint_digest(&batch.checkpoint) == header.checkpoint;
         (is_whole && self.certified(&batch.certified)).then(|| Verified(Arc::new(batch)))
+    }
+
+    /// The same for a batch that may have bare parts. A partial one has been checked against its header.
+    pub fn held_batch(&mut self, batch: HeldBatch) -> Option<Verified<HeldBatch>> {
+        let is_good = match &batch {
+            HeldBatch::Whole(whole) => self.batch(whole.clone()).is_some(),
+            HeldBatch::Partial(partial) => self.certified(partial.certified()),
+        };
+        is_good.then(|| Verified(Arc::new(batch)))
     }
 
     fn is_quorum(&self, signers: MemberSet, signatures: usize) -> bool {

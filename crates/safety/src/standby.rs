@@ -3,8 +3,8 @@
 //! It has no keys. It only leaves a disk from which [`crate::Safety`] can enter a later epoch.
 
 use larkspur_chain::{
-    Halt, IdIndex, Kept, Log, LogStart, Record, Recovered, Source, StartSearch, UncertifiedBatch,
-    Write,
+    Halt, HeldBatch, IdIndex, Kept, Log, LogStart, Record, Recovered, Source, StartSearch,
+    UncertifiedBatch, Write,
 };
 use larkspur_proof::{
     Batch, CertifiedHeader, Committees, Digest, Header, Height, Share, Signature,
@@ -17,7 +17,7 @@ use crate::{
 /// The latest epoch that a disk has anything of. A member needs the closing proofs up to there.
 pub fn epoch_of_disk(disk: &Recovered) -> u64 {
     let uncertified = disk.uncertified.last().map(|batch| &batch.header);
-    let of_log = uncertified.or(disk.certified.as_ref().map(Batch::header)).map(|it| it.epoch);
+    let of_log = uncertified.or(disk.certified.as_ref().map(HeldBatch::header)).map(|it| it.epoch);
     of_log.max(disk.safety_state.clone().and_then(later_epoch)).unwrap_or(0)
 }
 
@@ -166,7 +166,7 @@ impl Standby {
         assert!(!self.has_taken_part(), "the disk is of a member that has a seat");
         if self.log.uncertified().is_empty() {
             let (is_first, header) = (self.log.last().height == Height(0), batch.header());
-            let checkpoint = self.log.adopt(batch)?;
+            let (checkpoint, _) = self.log.adopt(&batch.clone().into())?;
             if is_first {
                 self.signer.note_first_batch(self.committees.nearest(header.epoch), header);
             }
@@ -181,7 +181,7 @@ impl Standby {
 
     fn note_certified(&mut self, batch: Batch) {
         self.records.push(Record::Certificate(batch.certified.clone()));
-        self.disk.certified = Some(batch);
+        self.disk.certified = Some(batch.into());
     }
 
     /// What has joined the log since the last call, with the number of its sync (D2).

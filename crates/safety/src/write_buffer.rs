@@ -184,7 +184,10 @@ impl WriteBuffer {
     }
 
     pub(crate) fn waiting_batches(&self) -> u64 {
-        self.records.iter().filter(|record| matches!(record, Record::Batch(..))).count() as u64
+        self.records
+            .iter()
+            .filter(|record| matches!(record, Record::Batch(..) | Record::PartialBatch(_)))
+            .count() as u64
     }
 
     /// Whether there is something to write, and no sync of the log under way.

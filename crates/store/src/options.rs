@@ -27,8 +27,7 @@ pub struct Options {
 pub enum ResumesFrom {
     /// The whole batch.
     Batch,
-    /// As much of the batch as was stored. If a part is bare, the batch is not in `Recovered`, and the
-    /// owner reads it with `Reader::partial_batch`. For any other owner such a log fails to open.
+    /// As much of the batch as was stored. For any other owner, a log that ends with a bare part fails to open.
     PartialBatch,
     /// Only its header. If the rest is damaged, the batch awaits repair and is not in `Recovered`.
     Header,

@@ -82,10 +82,10 @@ impl ByzantineEngine {
                 let peers = self.peers.iter().filter(|&peer| many.includes(peer));
                 peers.for_each(|to| self.attacker.on_send(to, message.clone()));
             }
-            Action::Serve { to, from, count } => self.serve(to, from, count),
+            Action::Serve { to, from, count, .. } => self.serve(to, from, count),
             Action::Publish(batch) => {
                 self.is_taking_head_start &= batch.header().count == 0;
-                self.batches.insert(batch.header().height, batch.clone());
+                self.batches.extend(batch.whole().map(|it| (it.header().height, it.clone())));
                 if self.batches.len() > KEPT_BATCHES {
                     self.batches.pop_first();
                 }

@@ -26,6 +26,8 @@ pub struct Connection {
 pub struct Bandwidth<T> {
     bytes_per_ms: u64,
     hosts: usize,
+    /// The hosts that have less, each with its own bytes in a millisecond.
+    slow_hosts: Vec<(usize, u64)>,
     slow_start_ms: u64,
     /// With a slow start, the bytes a second that each connection for payloads has come to.
     rates: BTreeMap<Connection, u64>,
@@ -46,6 +48,7 @@ impl<T> Bandwidth<T> {
         Self {
             bytes_per_ms: mbit * 1_000 / 8,
             hosts,
+            slow_hosts: Vec::new(),
             slow_start_ms: 0,
             rates: BTreeMap::new(),
             queues: BTreeMap::new(),
@@ -55,6 +58,11 @@ impl<T> Bandwidth<T> {
     /// See [`crate::Machines::slow_start_ms`].
     pub fn with_slow_start(self, slow_start_ms: u64) -> Self {
         Self { slow_start_ms, ..self }
+    }
+
+    /// Gives these hosts so many Mbit/s each, and all others what they began with.
+    pub fn set_slow_hosts(&mut self, hosts: impl Iterator<Item = (usize, u64)>) {
+        self.slow_hosts = hosts.map(|(host, mbit)| (host, mbit * 1_000 / 8)).collect();
     }
 
     /// The most that each busy connection's own congestion window lets it send in this millisecond.
@@ -89,6 +97,9 @@ impl<T> Bandwidth<T> {
         // The uplinks come first, and then the downlinks.
         let mut left = vec![self.bytes_per_ms; 2 * self.hosts];
         let hosts = self.hosts;
+        for &(host, bytes) in &self.slow_hosts {
+            (left[host], left[hosts + host]) = (bytes, bytes);
+        }
         let ends = |connection: &Connection| [connection.from, hosts + connection.to];
         let allowances = self.allowances();
         let mut active = Vec::from_iter(self.queues.iter_mut().zip(allowances));

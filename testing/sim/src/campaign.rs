@@ -34,6 +34,8 @@ pub struct Summary {
     pub epochs: EpochCounts,
     simulated_ms: u64,
     batches: u64,
+    /// How many of them honest members stored with bare parts, once for each member.
+    pub bare_batches: u64,
     transactions: usize,
     /// The longest time from healing to recovery, and its seed.
     slowest: (u64, u64),
@@ -104,6 +106,7 @@ impl Summary {
         self.epochs += outcome.epochs;
         self.simulated_ms += outcome.ended_ms;
         self.batches += outcome.height.0;
+        self.bare_batches += outcome.bare_batches;
         self.fingerprint ^= outcome.fingerprint;
         self.transactions += outcome.transactions;
         for (duty, stall) in outcome.stalls {
@@ -124,6 +127,9 @@ impl fmt::Display for Summary {
         writeln!(f, "{} seeds; by size {sizes:?}", sizes.values().sum::<u64>())?;
         if self.epochs.closed > 0 {
             writeln!(f, "{:?}", self.epochs)?;
+        }
+        if self.bare_batches > 0 {
+            writeln!(f, "{} batches were stored with bare parts", self.bare_batches)?;
         }
         let seconds = self.simulated_ms / 1_000;
         writeln!(f, "{seconds} simulated seconds, {batches} batches, {transactions} transactions")?;

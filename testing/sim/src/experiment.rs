@@ -1,6 +1,6 @@
 //! One measurement of latency and throughput, on machines like real ones, described by flags.
 
-use std::{fmt, ops::Range};
+use std::{collections::BTreeMap, fmt, ops::Range};
 
 use clap::Parser;
 use larkspur_proof::{MemberId, MemberSet};
@@ -85,6 +85,15 @@ pub struct Experiment {
     /// These members check signatures four times as slowly, and are otherwise well.
     #[arg(long, value_delimiter = ',')]
     weak: Vec<u8>,
+    /// These members' links carry only `--slow-mbit`.
+    #[arg(long, value_delimiter = ',', requires = "mbit")]
+    slow: Vec<u8>,
+    /// What each of those can send, and receive.
+    #[arg(long, default_value_t = 1_000)]
+    slow_mbit: u64,
+    /// The members' `bare_parts_from_mbit`.
+    #[arg(long)]
+    bare_parts_from_mbit: Option<u64>,
     /// What hits f members for 2.5 s, a second into the measurement: the next `--row` leaders,
     /// and then members of region 1.
     #[arg(long)]
@@ -146,6 +155,7 @@ impl Experiment {
             (&sick, Fault::SlowJobs(30)),
             (&sick, Fault::SlowDisk(30)),
             (&self.weak, Fault::WeakCpu(4)),
+            (&self.slow, Fault::SlowLink(self.slow_mbit)),
         ] {
             if !members.is_empty() {
                 scenario = scenario.with(WARM_UP_MS, self.ms, members, fault);
@@ -198,8 +208,21 @@ impl Experiment {
             ..light.traffic
         };
         Scenario {
-            machines: Machines { jitter_ms, stall_percent, message_us, kib_us, slow_start_ms },
-            tuning: Tuning { block_ms, bundle_ms, term_ms, ..light.tuning },
+            machines: Machines {
+                jitter_ms,
+                stall_percent,
+                message_us,
+                kib_us,
+                slow_start_ms,
+                further_ids: self.scale - 1,
+            },
+            tuning: Tuning {
+                block_ms,
+                bundle_ms,
+                term_ms,
+                bare_parts_from_mbit: self.bare_parts_from_mbit,
+                ..light.tuning
+            },
             bandwidth_mbit: self.mbit,
             signature_us: self.signature_us * self.scale,
             job_us: self.job_us * self.scale,
@@ -230,11 +253,25 @@ impl Experiment {
         let ever_confirmed = all.clone().filter_map(confirmed_ms).count().max(1) as f64;
         let confirmed = all.filter_map(confirmed_ms).filter(|at_ms| measured.contains(at_ms));
         let views = outcome.views.iter().filter(|(_, it)| measured.contains(&it.at_ms));
+        let mut first_ms = BTreeMap::new();
+        for (&(_, height), &at_ms) in &outcome.published_ms {
+            first_ms.entry(height).and_modify(|it| *it = at_ms.min(*it)).or_insert(at_ms);
+        }
+        let slow = outcome.published_ms.iter().filter(|((host, height), _)| {
+            [&self.slow, &self.sick].iter().any(|it| it.contains(&(*host as u8)))
+                && measured.contains(&first_ms[height])
+        });
+        let mut lags_ms = Vec::from_iter(slow.map(|((_, height), at_ms)| at_ms - first_ms[height]));
+        lags_ms.sort_unstable();
+        let mut times_ms = Vec::from_iter(confirmed.chain([measured.end]));
+        times_ms.sort_unstable();
         Figures {
+            gap_ms: times_ms.windows(2).map(|it| it[1] - it[0]).max().unwrap_or(self.ms),
+            lag_ms: lags_ms.last().map(|&most_ms| (lags_ms[lags_ms.len() / 2], most_ms)),
             clients: sent_in(measured.clone()),
             worst: periods.fold(Latency::default(), Latency::worse),
             flood: (self.flood > 0).then(|| Latency::of(outcome.flood_answers.iter())),
-            confirmed_per_second: confirmed.count() as u64 * self.scale * 1_000
+            confirmed_per_second: (times_ms.len() - 1) as u64 * self.scale * 1_000
                 / (measured.end - measured.start).max(1),
             views: views.map(|(view, it)| (*view, it.at_ms - WARM_UP_MS, it.is_after_tc)).collect(),
             deposed: outcome.deposed.len(),
@@ -322,6 +359,10 @@ pub struct Figures {
     pub clients: Latency,
     /// Each of those figures in the 5 s in which it was worst.
     pub worst: Latency,
+    /// The longest time in which nothing was confirmed.
+    pub gap_ms: u64,
+    /// How much later than the first member the sick and the slow ones published a batch: the median, and the most.
+    pub lag_ms: Option<(u64, u64)>,
     /// The flood's.
     pub flood: Option<Latency>,
     /// Of both together, in ordinary transactions.
@@ -342,6 +383,10 @@ impl fmt::Display for Figures {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { clients, worst, flood, confirmed_per_second, views, deposed, .. } = self;
         write!(f, "{clients} | worst 5 s {}/{}", worst.p50_ms, worst.p99_ms)?;
+        write!(f, " | longest gap {} ms", self.gap_ms)?;
+        if let Some((median_ms, most_ms)) = self.lag_ms {
+            write!(f, " | slow members {median_ms} ms behind, at most {most_ms}")?;
+        }
         if let Some(flood) = flood {
             write!(f, " | flood {flood}")?;
         }

@@ -18,13 +18,21 @@ pub struct Machines {
     /// With limited bandwidth, a connection for payloads starts slowly, and its rate grows e-fold in this
     /// time while it has a queue. With 0, it starts at full speed.
     pub slow_start_ms: u64,
+    /// How many transactions each simulated one stands for beside itself. A bare part has an id for each.
+    pub further_ids: u64,
 }
 
 impl Machines {
     /// Virtual machines on shared hosts. With these, 31 members on one continent have about the
     /// latency that was measured on such machines (journal 2420).
-    pub const SHARED: Self =
-        Self { jitter_ms: 6, stall_percent: 80, message_us: 5, kib_us: 2, slow_start_ms: 0 };
+    pub const SHARED: Self = Self {
+        jitter_ms: 6,
+        stall_percent: 80,
+        message_us: 5,
+        kib_us: 2,
+        slow_start_ms: 0,
+        further_ids: 0,
+    };
 
     /// For how much longer a host stands still. It draws from no generator, so that it can be asked at any time.
     pub(crate) fn stall_ms(self, seed: u64, host: usize, now_ms: u64) -> u64 {
@@ -43,11 +51,19 @@ impl Machines {
         for_ms.saturating_sub(own_ms % PERIOD_MS)
     }
 
+    pub(crate) fn further_id_bytes(self, message: &Message) -> u64 {
+        let Message::PartialBatch(batch) = message else { return 0 };
+        size_of_val(batch.entries().ids()) as u64 * self.further_ids
+    }
+
     pub(crate) fn receiving_us(self, event: &Event) -> u64 {
         let Event::Message(_, message) = event else { return 0 };
         let bytes = match message {
             Message::Bundle(bundle) | Message::FetchedBundle(_, bundle) => bundle.load().bytes,
             Message::Batch(batch) => batch.entries.bytes(),
+            Message::PartialBatch(batch) => {
+                batch.data_bytes() + self.further_id_bytes(message) as usize
+            }
             _ => 0,
         };
         self.message_us + bytes as u64 * self.kib_us / 1_024

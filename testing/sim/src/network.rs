@@ -56,7 +56,8 @@ impl Kind {
             Message::Blocks(..)
             | Message::FetchedBundle(..)
             | Message::FetchedInbox(_)
-            | Message::Batch(_) => Self::Fetched,
+            | Message::Batch(_)
+            | Message::PartialBatch(_) => Self::Fetched,
             _ => Self::Other,
         }
     }

@@ -12,8 +12,9 @@ use larkspur_api::{
     server::{Buffered, Connection},
     v1,
 };
+use larkspur_chain::HeldBatch;
 use larkspur_proof::{
-    Batch, CertificateKind, ConfirmedHeader, Transaction, TxId,
+    CertificateKind, ConfirmedHeader, Transaction, TxId,
     codec::Codec,
     merkle::{Path, Tree},
 };
@@ -141,9 +142,8 @@ impl Submission {
 }
 
 /// Answers each ticket with the entry of `batch` that is paired with it.
-pub(super) fn confirm(batch: &Batch, tickets: Vec<(u32, Ticket)>) {
-    let id_of = |entry| batch.entries.slot(entry).map(Transaction::id);
-    confirm_with(&batch.certified.clone().into(), batch.entries.tree(), id_of, tickets);
+pub(super) fn confirm(batch: &HeldBatch, tickets: Vec<(u32, Ticket)>) {
+    confirm_with(&batch.certified().clone().into(), batch.tree(), |it| batch.id(it), tickets);
 }
 
 /// The same with a certificate of either kind.

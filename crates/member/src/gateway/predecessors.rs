@@ -133,8 +133,8 @@ fn find(shared: &Shared, id: &TxId) -> Finding {
         Err(failure) => return Finding::Decided(Err(failure.code)),
     };
     let Some(batch) = shared.log.recent_with_index(index) else { return Finding::OnDisk(index) };
-    let entry = batch.entries.slot((index - batch.header().first_index) as u32);
-    Finding::Decided(entry.filter(|it| it.id() == id).map(drop).ok_or(Code::OutOfOrder))
+    let entry = batch.id((index - batch.header().first_index) as u32);
+    Finding::Decided(entry.filter(|&it| it == id).map(drop).ok_or(Code::OutOfOrder))
 }
 
 /// Marks each of these submissions that may not join the lane. They are oldest first.

@@ -20,7 +20,7 @@ pub(super) fn spawn(shared: Arc<Shared>) -> io::Result<thread::JoinHandle<()>> {
             let on_disk = log.stored_height();
             let batches = log.published_after(stored).into_iter();
             for batch in batches.take_while(|it| it.header().height <= on_disk) {
-                result = result.and(trees.add(&batch));
+                result = result.and(trees.add_held(&batch));
                 stored = batch.header().height;
             }
             // A batch leaves memory only now, so a repeat always finds the one or the other.
@@ -49,7 +49,7 @@ pub(super) fn read(shared: &Shared, indexes: &[u64]) -> Result<Vec<Subtree>, Ref
     if let Some(&index) = indexes.first().filter(|_| subtrees.is_empty()) {
         let batch = shared.log.batch_with_index(index)?;
         // The thread above reports a disk that takes no trees.
-        _ = shared.trees.add(&batch);
+        _ = shared.trees.add_held(&batch);
         subtrees.push(Subtree::of(&batch, index));
     }
     Ok(subtrees)

@@ -14,8 +14,8 @@ use hashbrown::{HashMap, hash_map::Entry};
 use larkspur_api::{Code, Refusal};
 use larkspur_chain::rules::LOG_TIME_AHEAD_MS;
 use larkspur_logserver::log::{Head, Log};
-use larkspur_proof::{Batch, CertificateKind, Committee, Transaction, TxId};
-use larkspur_protocol::EarlyBatch;
+use larkspur_proof::{CertificateKind, Committee, Transaction, TxId};
+use larkspur_protocol::{EarlyBatch, HeldBatch};
 use parking_lot::{Mutex, MutexGuard};
 
 use super::answers::{self, Submission, Ticket};
@@ -159,14 +159,14 @@ impl Waiters {
     }
 
     /// Answers those whom `batch` confirms.
-    pub(super) fn match_batch(&self, batch: &Batch) {
+    pub(super) fn match_batch(&self, batch: &HeldBatch) {
         let mut table = self.0.lock();
         let mut confirmed = Vec::new();
-        for (entry, transaction) in batch.entries.live() {
+        for (entry, id) in batch.live_ids() {
             if table.by_id.is_empty() {
                 break;
             }
-            if let Some(waiter) = table.by_id.remove(transaction.id()) {
+            if let Some(waiter) = table.by_id.remove(id) {
                 confirmed.extend(waiter.tickets().map(|ticket| (entry, ticket)));
             }
         }
@@ -353,7 +353,7 @@ mod tests {
         let mut claimed = None;
         let overtaken = |_: &TxId| {
             let seen = claimed.replace(0);
-            waiters.match_batch(&batch);
+            waiters.match_batch(&batch.clone().into());
             Ok(seen)
         };
         assert_eq!(waiters.look_up_and_lock(&submissions, overtaken).unwrap().1, [Some(0)]);

@@ -38,6 +38,17 @@ impl Frame {
         Message::write_batch(batch, &mut bytes);
         Self { bytes: bytes.into(), channel: Channel::Payload, class: Class::Bulk }
     }
+
+    /// A [`Message::PartialBatch`], from that batch's encoding.
+    pub fn of_partial_batch(batch: &[u8]) -> Self {
+        let mut bytes = Vec::with_capacity(batch.len() + 1);
+        Message::write_partial_batch(batch, &mut bytes);
+        Self { bytes: bytes.into(), channel: Channel::Payload, class: Class::Bulk }
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes.len()
+    }
 }
 
 /// What has been taken for one write.

@@ -1,7 +1,7 @@
 //! Carrying a member's own transactions from one epoch into the next (N9).
 
-use larkspur_chain::Checkpoint;
-use larkspur_proof::{Entries, MemberId, Transaction, codec::Codec};
+use larkspur_chain::{BareEntries, Checkpoint};
+use larkspur_proof::{MemberId, Transaction, codec::Codec};
 use larkspur_safety::Safety;
 
 use super::{Mempool, lane::OwnLane, pass_own_bundles};
@@ -46,11 +46,11 @@ impl Mempool {
         &mut self,
         cx: &mut Context,
         safety: &Safety,
-        entries: &Entries,
+        entries: &BareEntries,
     ) {
         let Some(mut old) = self.old_lane.take() else { return };
         let batch = safety.last_certified().filter(|batch| batch.header().epoch == old.epoch);
-        let checkpoint = batch.and_then(|it| Checkpoint::from_bytes(it.checkpoint.clone()).ok());
+        let checkpoint = batch.and_then(|it| Checkpoint::from_bytes(it.checkpoint().clone()).ok());
         if let Some(cursor) =
             checkpoint.and_then(|it| it.state.cursors.get(old.member.index()).copied())
         {

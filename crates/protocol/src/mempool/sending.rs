@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use larkspur_chain::{Cursor, Exclusion};
-use larkspur_proof::{Entries, Transaction};
+use larkspur_chain::{BareEntries, Cursor, Exclusion};
+use larkspur_proof::Transaction;
 use larkspur_safety::Safety;
 
 use super::{Mempool, lane::OwnLane, unverified::Arrival};
@@ -85,7 +85,7 @@ pub(super) fn pass_own_bundles(
     cx: &mut Context,
     safety: &Safety,
     (lane, sequenced): (&mut OwnLane, Cursor),
-    entries: &Entries,
+    entries: &BareEntries,
 ) {
     let passed = lane.advance(sequenced);
     let mut exclusions = safety.log().exclusions(&passed, entries);
@@ -94,7 +94,7 @@ pub(super) fn pass_own_bundles(
         exclusions.remove(&Exclusion::OutOfOrder);
         // The block may have named some of them first, and a batch from a peer does not show which.
         // What it excludes must not go out again, or that could follow what came after it (L2).
-        let placed = entries.slots().map(Transaction::id);
+        let placed = entries.ids().iter();
         let decided = BTreeSet::from_iter(placed.chain(exclusions.values().flatten()));
         let sent = passed.iter().flat_map(|bundle| bundle.transactions());
         lane.reopen(sent.filter(|tx| !decided.contains(tx.id())));

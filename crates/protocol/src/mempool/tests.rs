@@ -27,8 +27,9 @@ fn a_lane_that_is_overtaken_sends_again_only_what_the_batch_neither_placed_nor_e
     // No TC, the state, no recovery nonces, no history, and no earlier expiry.
     let checkpoint = [&[0], &*state.to_bytes(), &[0; 4], &History::default().to_bytes(), &[0; 8]];
     let checkpoint = Checkpoint::from_bytes(checkpoint.concat()).unwrap();
-    let entries = Arc::new(Entries::new(vec![placed], Vec::new()));
-    mempool.on_appended(cx, safety, &Appended { checkpoint, entries });
+    let entries =
+        Arc::new(larkspur_chain::BareEntries::of(&Entries::new(vec![placed], Vec::new())));
+    mempool.on_appended(cx, safety, &Appended { checkpoint, entries, bytes: None });
 
     assert_eq!(mempool.lane_load(), Load::of(&left));
     let refusal =

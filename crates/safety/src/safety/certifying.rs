@@ -2,8 +2,10 @@
 
 use std::sync::Arc;
 
-use larkspur_chain::{ChainLink, Halt, Load, LogStart, Record, Source, UncertifiedBatch};
-use larkspur_proof::{Batch, ClosingProof, Digest, Height, MemberId, Share};
+use larkspur_chain::{
+    ChainLink, Checkpoint, Halt, HeldBatch, Load, LogStart, Record, Source, UncertifiedBatch,
+};
+use larkspur_proof::{ClosingProof, Digest, Height, MemberId, Share};
 
 use super::{Appended, Safety};
 use crate::{EarlyBatch, Misbehaviour, Verified};
@@ -46,7 +48,7 @@ impl Safety {
     pub fn certify(
         &mut self,
         may_vouch: impl FnOnce(Height) -> bool,
-    ) -> Result<Option<Batch>, Halt> {
+    ) -> Result<Option<HeldBatch>, Halt> {
         let batch = self.unless_halted(|Self { certifier, authenticator, log, .. }| {
             // The epoch is about to end, and shares that are still missing may never come (N5).
             let is_closing = log.last().closes_epoch();
@@ -54,7 +56,7 @@ impl Safety {
             let certified = certifier.certify_oldest(authenticator, log, may_vouch)?;
             certified.map(|it| log.certify(Arc::new(it))).transpose()
         })?;
-        Ok(batch.inspect(|batch| self.on_certified(batch)))
+        Ok(batch.map(HeldBatch::from).inspect(|batch| self.on_certified(batch)))
     }
 
     /// The members that have been caught sending a bad share since the last call.
@@ -75,56 +77,88 @@ impl Safety {
         self.has_room_to_write() && (may_claim_ids || !self.log.uncertified().is_empty())
     }
 
+    /// Whole batches after a start (R21): whether the log may take bare parts. Any disk may have
+    /// forgotten blocks that the member voted for, and others count on it to hold their payloads. All of
+    /// those lie below its fresh block, so up to there it takes every batch whole.
+    pub fn may_adopt_bare_parts(&self) -> bool {
+        self.is_start_complete() && !self.signer.is_recovering()
+    }
+
     /// Takes that batch from elsewhere (C5). It returns the batch as this member now holds it, and
     /// what was appended unless the member had already derived the batch itself.
-    /// It panics unless the batch has a [`Self::next_height`], and [`Self::may_adopt`] is true.
-    pub fn adopt(&mut self, batch: Verified<Batch>) -> Result<(Batch, Option<Appended>), Halt> {
+    /// It panics unless the batch has a [`Self::next_height`], and [`Self::may_adopt`] is true. One with
+    /// bare parts also needs [`Self::may_adopt_bare_parts`].
+    pub fn adopt(
+        &mut self,
+        batch: Verified<HeldBatch>,
+    ) -> Result<(HeldBatch, Option<Appended>), Halt> {
         let height = batch.header().height;
         assert!(self.may_adopt() && height == self.next_height(&LogStart::At(height)));
+        assert!(batch.whole().is_some() || self.may_adopt_bare_parts());
         self.unless_halted(|safety| safety.adopt_next(&batch))
     }
 
-    fn adopt_next(&mut self, batch: &Batch) -> Result<(Batch, Option<Appended>), Halt> {
+    fn adopt_next(&mut self, batch: &HeldBatch) -> Result<(HeldBatch, Option<Appended>), Halt> {
         if !self.log.uncertified().is_empty() {
-            let own = self.log.certify(batch.certified.clone())?;
+            let own = self.log.certify(batch.certified().clone())?.into();
             self.on_certified(&own);
             return Ok((own, None));
         }
+        let batch = self.with_own_payloads(batch);
         // An early share for a later header does not wait for this batch to reach the log (A4, D2).
-        let adopted = UncertifiedBatch::of(batch);
-        if self.log.last().height.next() == adopted.header.height {
+        let (header, checkpoint) = (batch.header().clone(), batch.checkpoint().clone());
+        if self.log.last().height.next() == header.height {
+            let adopted = UncertifiedBatch { header, checkpoint, entries: Arc::new(()) };
             self.writes.keep(ChainLink::new(&adopted, self.log.last()));
         }
         let is_first = self.log.last().height == Height(0);
-        let checkpoint = self.log.adopt(batch)?;
+        let (checkpoint, entries) = self.log.adopt(&batch)?;
         if is_first {
             let committee = self.authenticator.committees().nearest(batch.header().epoch);
             self.signer.note_first_batch(committee, batch.header());
         }
         self.signer.lower_floor(&checkpoint, self.index_floor);
         self.extend_chain(batch.header(), &checkpoint)?;
-        let appended = self.append(adopted, Source::Inline, checkpoint)?;
-        self.on_certified(batch);
-        Ok((batch.clone(), Some(appended)))
+        self.append(batch.header(), &checkpoint)?;
+        self.writes.write(match &batch {
+            HeldBatch::Whole(batch) => Record::Batch(UncertifiedBatch::of(batch), Source::Inline),
+            HeldBatch::Partial(batch) => Record::PartialBatch(batch.clone()),
+        });
+        self.on_certified(&batch);
+        let bytes = batch.whole().map(|batch| batch.entries.bytes());
+        Ok((batch, Some(Appended { checkpoint, entries, bytes })))
     }
 
-    fn on_certified(&mut self, batch: &Batch) {
+    /// Keeping payloads (S9): fills in what the batch's block has here. The member may have voted for
+    /// that block, and the store lets its body go once the batch is in the log.
+    fn with_own_payloads(&self, batch: &HeldBatch) -> HeldBatch {
+        let HeldBatch::Partial(partial) = batch else { return batch.clone() };
+        let checkpoint = Checkpoint::of(&self.committee, batch.header(), batch.checkpoint());
+        let mut partial = partial.clone();
+        if let Some(node) = checkpoint.and_then(|it| self.tree.get(&it.state.ballot.block)) {
+            partial.fill_from(node.contents().bundles());
+        }
+        partial.into()
+    }
+
+    fn on_certified(&mut self, batch: &HeldBatch) {
         let height = batch.header().height;
         self.certifier.forget_up_to(height);
         self.forget_old_blocks(batch);
-        self.writes.write(Record::Certificate(batch.certified.clone()));
+        self.writes.write(Record::Certificate(batch.certified().clone()));
         if height > self.origin_height() {
-            self.closing_proof = self.closing_proof.take().or(ClosingProof::of(batch));
+            self.closing_proof =
+                self.closing_proof.take().or(batch.whole().and_then(ClosingProof::of));
         }
         self.last_certified = Some(batch.clone());
     }
 
-    fn forget_old_blocks(&mut self, certified: &Batch) {
-        let (height, entries) = (certified.header().height, &certified.entries);
+    fn forget_old_blocks(&mut self, certified: &HeldBatch) {
+        let (height, count) = (certified.header().height, certified.header().count);
         let root = self.tree.root().ballot.block;
         let node = self.tree.ancestry(root).find(|(id, _)| id.height == height);
         let block = node.map(|(_, node)| node.block().load()).unwrap_or_default();
-        let batch = Load { transactions: entries.count() as usize, bytes: entries.bytes() };
+        let batch = Load { transactions: count as usize, bytes: certified.data_bytes() };
         self.tree.forget_below(self.kept_blocks.on_certified(height, block, batch));
     }
 }

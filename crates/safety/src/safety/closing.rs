@@ -1,6 +1,6 @@
 //! The two ends of an epoch: starting at its origin (N6, N7), and leaving it (N5).
 
-use larkspur_chain::{Halt, Recovered};
+use larkspur_chain::{Halt, HeldBatch, Recovered};
 use larkspur_proof::{Batch, ClosingProof, Committees, Header, Height, MemberId};
 
 use super::Safety;
@@ -13,7 +13,7 @@ impl Safety {
     }
 
     /// The newest certified batch of the log.
-    pub fn last_certified(&self) -> Option<&Batch> {
+    pub fn last_certified(&self) -> Option<&HeldBatch> {
         self.last_certified.as_ref()
     }
 
@@ -80,5 +80,5 @@ pub(crate) fn check_epoch(committees: &Committees, recovered: &Recovered) -> Res
             Err(Halt::Forked { height: last.height, rival })
         }
     };
-    uncertified.or(recovered.certified.as_ref().map(Batch::header)).map_or(Ok(()), check)
+    uncertified.or(recovered.certified.as_ref().map(HeldBatch::header)).map_or(Ok(()), check)
 }

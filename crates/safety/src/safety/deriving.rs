@@ -1,8 +1,6 @@
 //! From a block to its batch, and the shares that this member gives it.
 
-use larkspur_chain::{
-    BlockId, BundleRef, ChainLink, Checkpoint, Halt, Record, Source, UncertifiedBatch,
-};
+use larkspur_chain::{BlockId, BundleRef, ChainLink, Checkpoint, Halt, Record};
 use larkspur_proof::{Header, Height, MemberId, MemberSet};
 
 use super::{Appended, Safety};
@@ -208,7 +206,7 @@ impl Safety {
         assert!(self.committed().front() == Some(&id), "only a committed block is indexed (C2)");
         self.writes.keep(ChainLink::new(derived.batch(), self.log.last()));
         self.log.append(&indexed);
-        let checkpoint = derived.checkpoint().clone();
+        let (checkpoint, entries) = (derived.checkpoint().clone(), derived.batch().entries.clone());
         let (batch, source) = indexed.into_batch();
         self.extend_chain(&batch.header, &checkpoint)?;
         self.write_body(id);
@@ -220,7 +218,10 @@ impl Safety {
             }
         }
         self.writes.hold(self.signer.shares([&batch.header].into_iter()));
-        self.append(batch, source, checkpoint).map(Some)
+        self.append(&batch.header, &checkpoint)?;
+        let bytes = Some(batch.entries.bytes());
+        self.writes.write(Record::Batch(batch, source));
+        Ok(Some(Appended { checkpoint, entries, bytes }))
     }
 
     /// Gives the signer a committed header (C1), and the TC for which it may abandon a rival (C9).
@@ -233,14 +234,10 @@ impl Safety {
         self.signer.extend(header, tc.as_ref())
     }
 
-    pub(super) fn append(
-        &mut self,
-        batch: UncertifiedBatch,
-        source: Source,
-        checkpoint: Checkpoint,
-    ) -> Result<Appended, Halt> {
-        let (block, entries) = (checkpoint.state.ballot.block, batch.entries.clone());
-        assert!(block.height == batch.header.height, "a batch has its block's height");
+    /// Moves all else on past a batch that has joined the log. The caller writes it.
+    pub(super) fn append(&mut self, header: &Header, checkpoint: &Checkpoint) -> Result<(), Halt> {
+        let block = checkpoint.state.ballot.block;
+        assert!(block.height == header.height, "a batch has its block's height");
         assert!(block.height <= self.signer.tip_height(), "the signer has taken the header (C1)");
         if !self.commits.pass(block) {
             return Err(Halt::Forked {
@@ -248,16 +245,15 @@ impl Safety {
                 rival: self.log.certified().cloned(),
             });
         }
-        self.ahead.pass(&batch.header);
-        self.writes.write(Record::Batch(batch, source));
-        if self.starts.has_own_nonce(&checkpoint) || self.recovery.has_new_lane(&checkpoint) {
+        self.ahead.pass(header);
+        if self.starts.has_own_nonce(checkpoint) || self.recovery.has_new_lane(checkpoint) {
             self.own_start.note_fresh_block(checkpoint.state.ballot.rank());
         }
-        self.recovery.on_appended(&checkpoint);
-        self.starts.on_appended(&self.committee, &checkpoint);
+        self.recovery.on_appended(checkpoint);
+        self.starts.on_appended(&self.committee, checkpoint);
         self.views.forget_qcs_below(block.height);
         self.verdicts.forget_up_to(block.height);
         self.tree.set_root(checkpoint.state.clone());
-        Ok(Appended { checkpoint, entries })
+        Ok(())
     }
 }

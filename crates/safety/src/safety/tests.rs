@@ -48,7 +48,11 @@ fn start_with(ids: NoIds, safety_state: Option<Bytes>, certified: Option<Batch>)
         keys: Box::new(Keys { identity: identities.remove(0), certifying: certifiers.remove(0) }),
         verify: Box::new(Verifier::new(committee.clone(), [0; 32])),
         ids: Box::new(ids),
-        recovered: Recovered { safety_state, certified, ..Recovered::default() },
+        recovered: Recovered {
+            safety_state,
+            certified: certified.map(Into::into),
+            ..Recovered::default()
+        },
         rng: ChaCha20Rng::from_seed([0; 32]),
         committees: committee.into(),
     };

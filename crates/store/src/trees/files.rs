@@ -10,10 +10,8 @@
 use std::{fs::File, ops::Range, os::unix::fs::FileExt};
 
 use bytes::Bytes;
-use larkspur_proof::{
-    Batch,
-    codec::{self, Codec},
-};
+use larkspur_chain::HeldBatch;
+use larkspur_proof::codec::{self, Codec};
 
 use super::{
     location::Locations,
@@ -39,7 +37,7 @@ fn pointer_offset(index: u64) -> u64 {
 }
 
 /// Appends a batch's subtrees to the files of its entries, and points those at them.
-pub(super) fn write(log: &Log, batch: &Batch, locations: &Locations) -> Result<(), Error> {
+pub(super) fn write(log: &Log, batch: &HeldBatch, locations: &Locations) -> Result<(), Error> {
     let header = batch.header();
     for number in header.first_index / FILE_ENTRIES..header.end_index().div_ceil(FILE_ENTRIES) {
         let start = header.first_index.max(number * FILE_ENTRIES);
@@ -52,7 +50,7 @@ pub(super) fn write(log: &Log, batch: &Batch, locations: &Locations) -> Result<(
 /// The same for those of its running `indexes` that share one file.
 fn append(
     log: &Log,
-    batch: &Batch,
+    batch: &HeldBatch,
     locations: &Locations,
     indexes: Range<u64>,
 ) -> Result<(), Error> {

@@ -10,6 +10,7 @@ mod subtree;
 use std::sync::Arc;
 
 pub(crate) use files::{prune, tidy};
+use larkspur_chain::HeldBatch;
 use larkspur_proof::{Batch, Position};
 pub(crate) use location::RecentSpans;
 pub use subtree::{ProvedEntry, Subtree};
@@ -30,7 +31,16 @@ impl Trees {
     /// Stores the tree of a batch, in place of any earlier copy. Batches may come in any order. One
     /// that the store does not have is left out.
     pub fn add(&self, batch: &Batch) -> Result<(), Error> {
-        let locations = Locations::of(&self.0, batch)?;
+        self.add_held(&batch.clone().into())
+    }
+
+    /// The same for a batch that may have bare parts. The tree of such a one proves positions, but does not
+    /// say where any transaction is.
+    pub fn add_held(&self, batch: &HeldBatch) -> Result<(), Error> {
+        let locations = match batch.whole() {
+            Some(whole) => Locations::of(&self.0, whole)?,
+            None => self.0.catalog().holds(batch.header().height).then(Locations::default),
+        };
         locations.map_or(Ok(()), |locations| files::write(&self.0, batch, &locations))
     }
 
@@ -103,7 +113,7 @@ impl Trees {
             && failed.is_none_or(|it| it.blob != locations.blob)
         {
             // A disk that takes no trees is reported by whoever adds the new ones.
-            _ = files::write(&self.0, &batch, &locations);
+            _ = files::write(&self.0, &batch.clone().into(), &locations);
         }
         Ok(ProvedEntry::with_index(&batch, index))
     }

@@ -2,6 +2,7 @@
 
 use std::{ops::Range, sync::Arc};
 
+use larkspur_chain::HeldBatch;
 use larkspur_proof::{
     Batch, CertifiedHeader, Digest, Position, Preconfirmation, Transaction, codec_of_fields,
     merkle::{self, Path, Tree},
@@ -78,7 +79,7 @@ pub struct Subtree {
 
 impl Subtree {
     /// The subtree of `batch` that has the entry with this running index.
-    pub fn of(batch: &Batch, index: u64) -> Self {
+    pub fn of(batch: &HeldBatch, index: u64) -> Self {
         let nth = (index - batch.header().first_index) as usize / LEAVES;
         StoredSubtree::of(batch, &Locations::default(), nth).into()
     }
@@ -124,11 +125,11 @@ pub(super) struct StoredSubtree {
 codec_of_fields!(StoredSubtree { first_index, certified, above, leaves, blob, locations });
 
 impl StoredSubtree {
-    pub(super) fn of(batch: &Batch, locations: &Locations, nth: usize) -> Self {
-        let (tree, skipped) = (batch.entries.tree(), nth * LEAVES);
+    pub(super) fn of(batch: &HeldBatch, locations: &Locations, nth: usize) -> Self {
+        let (tree, skipped) = (batch.tree(), nth * LEAVES);
         Self {
             first_index: batch.header().first_index + skipped as u64,
-            certified: batch.certified.clone(),
+            certified: batch.certified().clone(),
             above: tree.path_from(LEVELS, nth),
             leaves: tree.leaves().iter().skip(skipped).take(LEAVES).copied().collect(),
             blob: locations.blob,

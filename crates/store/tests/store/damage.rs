@@ -78,7 +78,10 @@ pub fn restore_from_peers(disk: &Disk, mut store: Store, settled: usize) {
     append(&mut store, &CHAIN[held..CHAIN.len().min(held + 5)]);
     drop(store);
     let store = disk.open();
-    assert_eq!(store.recovered.certified.as_ref(), CHAIN[..CHAIN.len().min(held + 5)].last());
+    assert_eq!(
+        store.recovered.certified.as_ref().and_then(|it| it.whole()),
+        CHAIN[..CHAIN.len().min(held + 5)].last()
+    );
     assert_eq!(read_all(&store, settled), 0);
     assert!(store.ids.is_complete());
 }
@@ -158,7 +161,7 @@ fn a_batch_that_a_start_drops_does_not_await_repair() {
     disk.flip_in(&newest.entries.transactions()[0].id().hash().0[..16]);
     disk.flip_in(&newest.certified.to_bytes());
     let store = disk.open();
-    assert_eq!(store.recovered.certified.as_ref(), Some(&CHAIN[2]));
+    assert_eq!(store.recovered.certified.as_ref().and_then(|it| it.whole()), Some(&CHAIN[2]));
     assert_eq!((store.writer.repairer().missing_batches(), store.ids.is_complete()), (0, true));
     restore_from_peers(&disk, store, 0);
 }
@@ -197,7 +200,7 @@ fn a_frame_that_vanishes_costs_none_of_those_after_it() {
     let Played { disk, .. } = two_commits();
     edit(&disk.newest_log(), |bytes| bytes[4096..8192].fill(0));
     let store = disk.open();
-    assert_eq!(store.recovered.certified.as_ref(), Some(&CHAIN[1]));
+    assert_eq!(store.recovered.certified.as_ref().and_then(|it| it.whole()), Some(&CHAIN[1]));
     assert_eq!(store.writer.repairer().wanted(Height(9), 9), Some((Height(1), 1)));
     restore_from_peers(&disk, store, 0);
 }
@@ -219,7 +222,7 @@ fn the_block_of_a_newest_batch_that_is_dropped_is_kept() {
     (0..3).for_each(|_| drop(disk.open()));
     disk.flip_in(&CHAIN[8].certified.to_bytes());
     let recovered = disk.open().recovered;
-    assert_eq!(recovered.certified.as_ref(), Some(&CHAIN[7]));
+    assert_eq!(recovered.certified.as_ref().and_then(|it| it.whole()), Some(&CHAIN[7]));
     assert_eq!(bodies(&recovered.bodies), bodies(&[body(&CHAIN[8]).0]));
 }
 

@@ -157,7 +157,10 @@ mod full_disk {
         fs::remove_file(unwritable).unwrap();
         assert!(store.writer.commit(&write(Vec::new())).is_err());
         drop(store);
-        assert_eq!(disk.open().recovered.certified.as_ref(), CHAIN.first());
+        assert_eq!(
+            disk.open().recovered.certified.as_ref().and_then(|it| it.whole()),
+            CHAIN.first()
+        );
     }
 
     #[test]

@@ -62,7 +62,7 @@ fn an_empty_disk_starts_at_any_height() {
 fn a_frame_may_be_far_larger_than_a_file() {
     let batch = FIXTURE.log().append(1, (0..50_000).map(|salt| transaction(salt, 9)).collect());
     let disk = Disk::with(std::slice::from_ref(&batch));
-    assert!(disk.open().recovered.certified == Some(batch));
+    assert!(disk.open().recovered.certified == Some(batch.into()));
 }
 
 #[test]

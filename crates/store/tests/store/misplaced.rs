@@ -185,7 +185,7 @@ fn a_start_keeps_the_frames_that_it_cuts_off() {
     log[last + 100] ^= 1;
     fs::write(path, &log).unwrap();
     fs::write(disk.file("log.end"), end_note_before).unwrap();
-    assert_eq!(disk.open().recovered.certified.as_ref(), CHAIN.first());
+    assert_eq!(disk.open().recovered.certified.as_ref().and_then(|it| it.whole()), CHAIN.first());
     assert!(disk.has_anywhere(&log[last..last + 4096]));
 }
 

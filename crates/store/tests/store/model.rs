@@ -110,7 +110,8 @@ impl Model {
         };
         let expected: Vec<_> =
             CHAIN[self.certified..self.batches].iter().map(uncertified).collect();
-        let mut same = store.recovered.certified.as_ref() == CHAIN[..self.certified].last()
+        let mut same = store.recovered.certified.as_ref().and_then(|it| it.whole())
+            == CHAIN[..self.certified].last()
             && store.recovered.uncertified == expected
             && flat(&store.recovered.bodies) == flat(&self.bodies);
         for (at, batch) in CHAIN.iter().enumerate() {

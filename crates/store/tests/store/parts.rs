@@ -163,7 +163,7 @@ proptest! {
         drop(store);
         let store = open(&disk);
         model.assert_in(&store);
-        assert_eq!(store.recovered.certified.is_some(), model.0.last() == Some(&ALL));
+        assert_eq!(store.recovered.certified.as_ref().map(|it| it.whole().is_some()), model.0.last().map(|&it| it == ALL));
         assert_eq!(damage_found(&store), 0);
     }
 

@@ -29,7 +29,7 @@ fn only_what_is_both_settled_and_old_goes() {
     assert!((18..=20).contains(&prune(&disk, 40, 20_000)));
     assert!(prune(&disk, 40, u64::MAX) > 35);
     assert!(disk.files(".log").len() < files / 2);
-    assert_eq!(disk.open().recovered.certified.as_ref(), CHAIN.last());
+    assert_eq!(disk.open().recovered.certified.as_ref().and_then(|it| it.whole()), CHAIN.last());
 }
 
 /// A damaged run would be rebuilt without ids that the batches up to there are derived with.

@@ -19,7 +19,10 @@ fn a_log_cut_short_at_any_frame_is_reported_and_keeps_the_newest_safety_state() 
         edit(&disk.newest_log(), |bytes| bytes.truncate(frame_headers(bytes)[2 * frame]));
         let store = disk.open();
         assert_eq!(store.recovered.safety_state, after.safety_state);
-        assert_eq!(store.recovered.certified.as_ref(), CHAIN[..frame.saturating_sub(1)].last());
+        assert_eq!(
+            store.recovered.certified.as_ref().and_then(|it| it.whole()),
+            CHAIN[..frame.saturating_sub(1)].last()
+        );
         assert!(damage_found(&store) > 0);
     }
 }
@@ -115,7 +118,10 @@ fn an_older_state_is_not_used_when_both_copies_of_the_newest_are_damaged() {
         for is_first in [true, false] {
             let store = disk.open();
             assert_eq!(store.recovered.safety_state, None);
-            assert_eq!(store.recovered.certified.as_ref(), Some(&CHAIN[2]));
+            assert_eq!(
+                store.recovered.certified.as_ref().and_then(|it| it.whole()),
+                Some(&CHAIN[2])
+            );
             assert_eq!(damage_found(&store) > 0, is_first);
         }
     }
@@ -132,7 +138,7 @@ fn safety_files_that_are_put_back_from_a_backup_are_not_used() {
     FILES.into_iter().for_each(|name| fs::write(disk.file(name), &backup).unwrap());
     let store = disk.open();
     assert_eq!(store.recovered.safety_state, None);
-    assert_eq!(store.recovered.certified.as_ref(), Some(&CHAIN[1]));
+    assert_eq!(store.recovered.certified.as_ref().and_then(|it| it.whole()), Some(&CHAIN[1]));
 }
 
 #[test]

@@ -148,7 +148,7 @@ impl Disk {
         Arc::make_mut(&mut batch.certified).header = self.header;
         Some(Recovered {
             safety_state: Some(self.safety_state),
-            certified: Some(batch),
+            certified: Some(batch.into()),
             uncertified: Vec::new(),
             bodies: vec![Body { height: id.height, key: id.digest, parts: vec![self.body] }],
             ..Recovered::default()

@@ -195,7 +195,7 @@ impl World {
                 return Some(Event::Checked(checked));
             }
             Action::Run(job) => return Some(Event::Finished(job.run())),
-            Action::Serve { to, from, count } => {
+            Action::Serve { to, from, count, .. } => {
                 for height in (0..count).map(|later| from.plus(later.into())) {
                     let batch = self.certified.get(&height).cloned();
                     self.send(
@@ -207,7 +207,9 @@ impl World {
             }
             Action::Publish(batch) => {
                 self.note_confirmed(batch.header());
-                self.certified.entry(batch.header().height).or_insert(batch);
+                if let Some(batch) = batch.whole() {
+                    self.certified.entry(batch.header().height).or_insert(batch.clone());
+                }
             }
             Action::PublishEarly(batch) => self.note_confirmed(&batch.certified.header),
             // Its own replica takes a bad signature that it is reminded of for a forgery.

@@ -537,13 +537,13 @@ impl Caller {
             if choices.one_in(16) {
                 batch.entries = self.proposal(choices)?.log.last()?.entries.clone();
             }
-            let batch = self.safety.authenticator().batch(batch)?;
+            let batch = self.safety.authenticator().held_batch(batch.into())?;
             if probe.is_some() {
-                self.log_start.probe(self.safety.authenticator().committees(), &batch);
+                self.log_start.probe(self.safety.authenticator().committees(), batch.whole()?);
             } else if self.safety.may_adopt()
                 && let Ok((batch, Some(appended))) = self.safety.adopt(batch)
             {
-                self.batches.note_committed(&UncertifiedBatch::of(&batch));
+                self.batches.note_committed(&UncertifiedBatch::of(batch.whole()?));
                 self.oracle.on_appended(self.peers.committee, &appended.checkpoint);
             }
         }

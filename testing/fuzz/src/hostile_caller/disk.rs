@@ -73,7 +73,7 @@ impl Disk {
         let height = certified.as_ref().map_or(Height(0), |batch| batch.header().height);
         let recovered = Recovered {
             safety_state: self.safety_state.clone(),
-            certified,
+            certified: certified.map(Into::into),
             uncertified: uncertified.to_vec(),
             bodies: self.bodies.iter().filter(|body| body.height > height).cloned().collect(),
             floor: self.floor,

@@ -76,7 +76,10 @@ impl Behavior for CrossedAnswers {
                 self.held_back.extend(is_real.then_some((to, sent)));
                 (is_real && to == victim(context)).then_some(twin)
             }
-            Message::Share(..) | Message::Batch(_) | Message::Blocks(..) => None,
+            Message::Share(..)
+            | Message::Batch(_)
+            | Message::PartialBatch(_)
+            | Message::Blocks(..) => None,
             Message::Report(..) => None,
             _ => Some(sent),
         }

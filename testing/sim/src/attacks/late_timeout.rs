@@ -71,7 +71,10 @@ impl Behavior for LateTimeout {
                 return None;
             }
             Message::Share(..) | Message::EarlyShare(..) | Message::Report(..) => return None,
-            Message::Complaint(_) | Message::Batch(_) | Message::Blocks(..) => return None,
+            Message::Complaint(_)
+            | Message::Batch(_)
+            | Message::PartialBatch(_)
+            | Message::Blocks(..) => return None,
             _ => {}
         }
         Some(sent)

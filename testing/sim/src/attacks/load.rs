@@ -166,7 +166,7 @@ impl Behavior for FalseCatchUp {
 
     /// Its replica would throttle the senders of batches that it has not asked for.
     fn on_event(&mut self, _: &mut Context, event: &Event) -> bool {
-        !matches!(event, Event::Message(_, Message::Batch(_)))
+        !matches!(event, Event::Message(_, Message::Batch(_) | Message::PartialBatch(_)))
     }
 }
 

@@ -83,6 +83,9 @@ impl Behavior for RefuseSync {
         message: Message,
     ) -> Option<Message> {
         match message {
+            Message::PartialBatch(batch) if context.victims.contains(to) => {
+                Some(Message::Lacking(batch.header().height))
+            }
             Message::Batch(batch) if context.victims.contains(to) => {
                 Some(Message::Lacking(batch.header().height))
             }

@@ -51,6 +51,7 @@ impl Behavior for OutrunAndCensor {
             | Message::Share(..)
             | Message::EarlyShare(..)
             | Message::Batch(_)
+            | Message::PartialBatch(_)
             | Message::Lacking(_) => self.targets(context).1.contains(to),
             _ => false,
         };

@@ -135,7 +135,8 @@ impl Behavior for WithholdVotes {
             | Message::Committed(_)
             | Message::Share(..)
             | Message::EarlyShare(..)
-            | Message::Batch(_) => None,
+            | Message::Batch(_)
+            | Message::PartialBatch(_) => None,
             Message::Report(nonce, report) => {
                 let report = Report { certified: None, ..Arc::unwrap_or_clone(report) };
                 Some(Message::Report(nonce, Arc::new(report)))

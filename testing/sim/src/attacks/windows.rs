@@ -38,7 +38,11 @@ impl Behavior for CertifyNothing {
     fn on_send(&mut self, _: &mut Context, _: MemberId, sent: Message) -> Option<Message> {
         let is_withheld = matches!(
             sent,
-            Message::Share(..) | Message::EarlyShare(..) | Message::Batch(_) | Message::Report(..)
+            Message::Share(..)
+                | Message::EarlyShare(..)
+                | Message::Batch(_)
+                | Message::PartialBatch(_)
+                | Message::Report(..)
         );
         (!is_withheld).then_some(sent)
     }

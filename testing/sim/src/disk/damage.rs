@@ -1,7 +1,7 @@
 //! What damage leaves of a log, record by record, by the rules of `docs/spec/storage.md` (W10).
 
 use larkspur_proof::{Batch, Height};
-use larkspur_protocol::UncertifiedBatch;
+use larkspur_protocol::{HeldBatch, UncertifiedBatch};
 
 use super::{Disk, Written};
 use crate::{Damage, rng::Rng};
@@ -45,8 +45,11 @@ impl Disk {
             Written::Batch(height, _) => self.spoil(height, true),
             Written::Certificate(height) if is_last && height == self.certified_height() => {
                 let batch = self.uncertify_last();
-                self.uncertified.push_front(UncertifiedBatch::of(&batch));
-                if self.damaged.remove(&height).is_some() {
+                batch
+                    .whole()
+                    .into_iter()
+                    .for_each(|it| self.uncertified.push_front(UncertifiedBatch::of(it)));
+                if self.damaged.remove(&height).is_some() || batch.whole().is_none() {
                     self.uncertified.clear();
                 }
             }
@@ -85,7 +88,7 @@ impl Disk {
     }
 
     /// Takes the newest certified batch off the log. The bodies of its height matter again.
-    fn uncertify_last(&mut self) -> Batch {
+    fn uncertify_last(&mut self) -> HeldBatch {
         let batch = self.certified.pop_back().expect("there is a certified batch");
         let height = batch.header().height;
         self.bodies.extend(self.used_bodies.extract_if(.., |body| body.height >= height));
@@ -104,7 +107,9 @@ impl Disk {
         let mut bodies = [&self.used_bodies[..], &self.bodies].concat();
         let mut mirrored = std::mem::take(&mut self.mirrored);
         let copied = self.certified.iter().rev().skip(OLD_MIRROR_LAG_BATCHES - 1);
-        mirrored.extend(copied.map(|batch| (batch.header().height, batch.clone())));
+        mirrored.extend(
+            copied.filter_map(|batch| Some((batch.header().height, batch.whole()?.clone()))),
+        );
         self.clear_log();
         self.mirrored = mirrored.split_off(&posted.next());
         self.bodies = bodies.split_off(bodies.len().saturating_sub(OLD_MIRROR_BODIES));
@@ -142,7 +147,11 @@ impl Disk {
         self.damaged.last_key_value().map(|(&height, _)| height)
     }
 
-    pub fn repair(&mut self, height: Height) {
+    /// The replacement is whole, whatever was there before.
+    pub fn repair(&mut self, batch: Batch) {
+        let height = batch.header().height;
+        let nth = height.0 - self.first().expect("a batch is damaged").0;
+        self.certified[nth as usize] = batch.into();
         self.damaged.remove(&height);
         self.note_completeness();
     }

@@ -13,8 +13,8 @@ use std::{
 use bytes::Bytes;
 use larkspur_proof::{Batch, ClosingProof, Digest, Header, Height, TxId};
 use larkspur_protocol::{
-    Body, HistoryBound, IdIndex, IndexFailure, Record, Recovered, Source, UncertifiedBatch, Write,
-    initial_safety_state, newest_headers,
+    Body, HeldBatch, HistoryBound, IdIndex, IndexFailure, Record, Recovered, Source,
+    UncertifiedBatch, Write, initial_safety_state, newest_headers,
 };
 use parking_lot::Mutex;
 
@@ -26,8 +26,10 @@ pub struct Disk {
     /// Like the safety state, these have a copy on the mirror.
     pub closing_proofs: Vec<ClosingProof>,
     bodies: Vec<Body>,
-    certified: VecDeque<Batch>,
+    certified: VecDeque<HeldBatch>,
     uncertified: VecDeque<UncertifiedBatch>,
+    /// A batch with bare parts, until the certificate that must be in the same write.
+    partial: Option<HeldBatch>,
     /// The bodies of certified heights. They matter again if the certificates are lost.
     used_bodies: Vec<Body>,
     /// The records that are not pruned, in the order in which they were written.
@@ -59,7 +61,9 @@ impl Disk {
 
     pub fn commit(&mut self, write: Write) -> Verdict {
         self.safety_state = Some(write.safety_state);
-        write.records.into_iter().try_for_each(|record| self.append(record))
+        write.records.into_iter().try_for_each(|record| self.append(record))?;
+        ensure!(self.partial.is_none(), Promise::Contract, "a partial batch has no certificate");
+        Ok(())
     }
 
     pub fn safety_state(&self) -> Option<Bytes> {
@@ -115,17 +119,30 @@ impl Disk {
                 }
                 self.uncertified.push_back(batch);
             }
-            Record::PartialBatch(batch) | Record::Parts(batch) => {
+            Record::PartialBatch(batch) => {
+                let (header, height) = (batch.header(), batch.header().height);
+                let follows =
+                    self.partial.is_none() && self.last().is_none_or(|last| header.follows(last));
+                ensure!(follows, Promise::Contract, "batch {height} was written out of turn");
+                self.written.push(Written::Batch(height, None));
+                self.partial = Some(HeldBatch::Partial(batch));
+            }
+            Record::Parts(batch) => {
                 let height = batch.header().height;
-                return Promise::Contract.broken(format!("batch {height} was written in part"));
+                return Promise::Contract
+                    .broken(format!("a replica added parts to batch {height}"));
             }
             Record::Certificate(certified) => {
                 let height = certified.header.height;
-                let batch = self.uncertified.pop_front_if(|batch| batch.header == certified.header);
-                let Some(UncertifiedBatch { checkpoint, entries, .. }) = batch else {
+                let whole = self.uncertified.pop_front_if(|batch| batch.header == certified.header);
+                let partial = self.partial.take_if(|batch| *batch.certified() == certified);
+                let whole = whole.map(|UncertifiedBatch { checkpoint, entries, .. }| {
+                    Batch { certified, checkpoint, entries }.into()
+                });
+                let Some(batch) = whole.or(partial) else {
                     return Promise::Contract.broken(format!("certificate {height} has no batch"));
                 };
-                self.certified.push_back(Batch { certified, checkpoint, entries });
+                self.certified.push_back(batch);
                 self.written.push(Written::Certificate(height));
                 self.used_bodies.extend(self.bodies.extract_if(.., |body| body.height <= height));
             }
@@ -146,7 +163,7 @@ impl Disk {
         self.uncertified
             .back()
             .map(|batch| &batch.header)
-            .or(self.certified.back().map(Batch::header))
+            .or(self.certified.back().map(HeldBatch::header))
     }
 
     /// The height of the oldest certified batch.
@@ -156,15 +173,20 @@ impl Disk {
 
     /// The header of the newest certified batch.
     pub fn last_certified(&self) -> Option<&Header> {
-        self.certified.back().map(Batch::header)
+        self.certified.back().map(HeldBatch::header)
     }
 
     pub fn certified_height(&self) -> Height {
         self.last_certified().map(|header| header.height).unwrap_or_default()
     }
 
-    /// A certified batch, unless it is damaged.
+    /// A certified batch, unless it is damaged or has a bare part.
     pub fn batch(&self, height: Height) -> Option<&Batch> {
+        self.held(height)?.whole()
+    }
+
+    /// The same, with bare parts or without.
+    pub fn held(&self, height: Height) -> Option<&HeldBatch> {
         self.as_written(height).filter(|_| !self.damaged.contains_key(&height))
     }
 
@@ -172,29 +194,33 @@ impl Disk {
         self.mirrored.get(&height)
     }
 
-    fn as_written(&self, height: Height) -> Option<&Batch> {
+    fn as_written(&self, height: Height) -> Option<&HeldBatch> {
         self.certified.get(height.0.checked_sub(self.first()?.0)? as usize)
     }
 
     /// The header of a batch that is here, even if it lacks its certificate or is damaged.
     pub fn header(&self, height: Height) -> Option<&Header> {
         let mut uncertified = self.uncertified.iter().map(|batch| &batch.header);
-        let certified = self.as_written(height).map(Batch::header);
+        let certified = self.as_written(height).map(HeldBatch::header);
         certified.or(uncertified.find(|header| header.height == height))
     }
 
-    /// Whether the batch is here and intact, with or without its certificate.
+    /// Whether the batch is here, whole and intact, with or without its certificate.
     pub fn holds(&self, header: &Header) -> bool {
-        self.header(header.height) == Some(header) && !self.damaged.contains_key(&header.height)
+        self.header(header.height) == Some(header)
+            && !self.damaged.contains_key(&header.height)
+            && !self.has_bare_part(header.height)
+    }
+
+    pub fn has_bare_part(&self, height: Height) -> bool {
+        self.as_written(height).is_some_and(|batch| batch.whole().is_none())
     }
 
     fn note_completeness(&self) {
         let unreadable = self.damaged.iter().filter(|(_, lacks_ids)| **lacks_ids);
         let batches = unreadable.filter_map(|(&height, _)| self.as_written(height));
         // Like the store, it knows the second of a batch's last expiry, which is 0 if that is empty.
-        let last_ms = batches.map(|batch| {
-            batch.entries.transactions().iter().map(|tx| tx.id().expiry_ms()).max().unwrap_or(0)
-        });
+        let last_ms = batches.map(HeldBatch::last_expiry_ms);
         self.unknown_before_ms
             .store(last_ms.max().map_or(0, |ms| ms / 1_000 * 1_000 + 1_000), Relaxed);
     }
@@ -222,10 +248,12 @@ impl Disk {
     pub fn open(&mut self) -> (Recovered, Ids) {
         self.unknown_before_ms = Arc::default();
         self.note_completeness();
-        let certified = self.certified.iter().map(|batch| (batch.header(), &batch.entries));
-        let uncertified = self.uncertified.iter().map(|batch| (&batch.header, &batch.entries));
         let ids = Ids { unknown_before_ms: self.unknown_before_ms.clone(), ..Ids::default() };
-        for (header, entries) in certified.chain(uncertified) {
+        for batch in &self.certified {
+            let index = |entry| batch.header().first_index + u64::from(entry);
+            ids.indexes.lock().extend(batch.live_ids().map(|(entry, id)| (*id, index(entry))));
+        }
+        for UncertifiedBatch { header, entries, .. } in &self.uncertified {
             let index = |entry| header.first_index + u64::from(entry);
             ids.indexes.lock().extend(entries.live().map(|(entry, tx)| (*tx.id(), index(entry))));
         }

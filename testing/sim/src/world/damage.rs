@@ -48,11 +48,12 @@ impl World<'_> {
         let peer = self.rng.index(self.hosts.len());
         let is_served = self.hosts[peer].is_honest && self.network.link(peer, host).is_up;
         while let Some(height) = self.hosts[host].disk.wanted()
-            && (is_served && self.hosts[peer].disk.batch(height).is_some()
-                || self.reaches_ledger(host) && height <= self.ledger.settled_height())
+            && let served = self.hosts[peer].disk.batch(height).filter(|_| is_served)
+            && let settled = self.ledger.settled().get(height.0 as usize - 1)
+            && let Some(batch) = served.or(settled.filter(|_| self.reaches_ledger(host))).cloned()
         {
             self.trace(format_args!("{host} repairs {height}"));
-            self.hosts[host].disk.repair(height);
+            self.hosts[host].disk.repair(batch);
             self.outcome.repaired_batches += 1;
         }
     }

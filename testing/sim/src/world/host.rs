@@ -314,7 +314,7 @@ impl Host {
             }
             Message::FetchedBundle(..) => coverage.note(Path::FetchedBundle),
             Message::FetchedInbox(_) => coverage.note(Path::FetchedRound),
-            Message::Batch(_) => coverage.note(Path::ServedBatch),
+            Message::Batch(_) | Message::PartialBatch(_) => coverage.note(Path::ServedBatch),
             _ => {}
         }
     }

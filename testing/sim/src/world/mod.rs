@@ -21,7 +21,7 @@ use std::{
 
 use bytes::Bytes;
 use larkspur_proof::{CertifiedHeader, Digest, EarlyHeader, Height, MemberId, MemberSet};
-use larkspur_protocol::{Event, Job, Message, Rank, SyncKind, View};
+use larkspur_protocol::{BlockId, Event, Job, Message, Rank, SyncKind, View};
 
 pub use self::epochs::EpochCounts;
 use self::{epochs::Epochs, healing::Goal, host::Host, liveness::Timely};
@@ -94,6 +94,10 @@ pub struct Outcome {
     pub checked: BTreeMap<(usize, u64), usize>,
     /// How much the members did.
     pub work: Work,
+    /// How many batches honest members stored with bare parts.
+    pub bare_batches: u64,
+    /// When each honest host published each batch.
+    pub published_ms: BTreeMap<(usize, Height), u64>,
     /// How often a log was damaged.
     pub damaged_logs: u64,
     /// How many damaged batches were replaced.
@@ -178,6 +182,8 @@ struct World<'a> {
     published_ms: BTreeMap<Height, u64>,
     /// The blocks that honest members have written. A crash can keep the vote from leaving.
     written_blocks: BTreeMap<Rank, BTreeSet<Digest>>,
+    /// The honest machines that have sent a vote for each block.
+    voters: BTreeMap<BlockId, MemberSet>,
     /// The current timely period, if the network is in one.
     timely: Option<Timely>,
     /// Until when the faults so far can still have an effect.
@@ -226,6 +232,7 @@ impl<'a> World<'a> {
             log: CertifiedLog::new(epochs.keyrings.iter().map(with_dishonest).collect()),
             published_ms: BTreeMap::new(),
             written_blocks: BTreeMap::new(),
+            voters: BTreeMap::new(),
             faults: scenario.faults.clone(),
             timely: None,
             disturbed_until_ms: 0,

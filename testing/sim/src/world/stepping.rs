@@ -2,7 +2,8 @@
 
 use larkspur_proof::{Height, MemberId, codec::Codec};
 use larkspur_protocol::{
-    Action, Block, Check, Event, Halt, Message, Recipient, Record, Source, SyncKind, Write,
+    Action, Block, Check, Event, Halt, HeldBatch, Message, PartialBatch, Recipient, Record, Source,
+    SyncKind, Write,
 };
 
 use super::{Scheduled, World, host::Amnesia, trace::Brief};
@@ -143,7 +144,9 @@ impl World<'_> {
             }
             Action::Check(check) => self.check_signatures(host, check),
             Action::Run(job) => self.begin_job(host, job),
-            Action::Serve { to, from, count } => self.serve(host, to, from, count),
+            Action::Serve { to, from, count, bare_parts } => {
+                self.serve(host, to, (from, count, bare_parts))
+            }
             Action::ReadLedger { from, count } => self.read_ledger(host, from, count),
             Action::Closed(proof) => {
                 self.flush_attacker(host);
@@ -270,22 +273,39 @@ impl World<'_> {
             Record::Batch(batch, Source::Body(..)) if is_honest => Some(batch.header.height),
             _ => None,
         });
+        let partial = Vec::from_iter(write.records.iter().filter_map(|record| match record {
+            Record::PartialBatch(batch) if is_honest => Some(batch.clone()),
+            _ => None,
+        }));
+        self.outcome.bare_batches += partial.len() as u64;
         let verdict = self.hosts[host]
             .disk
             .commit(write)
+            .and_then(|()| partial.iter().try_for_each(|batch| self.check_whole_copies(batch)))
             .and_then(|()| derived.map_or(Ok(()), |height| self.check_ids_known(host, height)));
         self.judge(verdict);
     }
 
-    fn serve(&mut self, host: usize, to: MemberId, from: Height, count: u8) {
+    fn serve(&mut self, host: usize, to: MemberId, (from, count, bare_parts): (Height, u8, bool)) {
         for height in (0..count.into()).map(|steps| from.plus(steps)) {
             let disk = &self.hosts[host].disk;
-            let Some(batch) = disk.batch(height).cloned() else {
+            let answer = disk.held(height).and_then(|batch| match (batch, bare_parts) {
+                (HeldBatch::Whole(batch), false) => Some(Message::Batch(batch.clone())),
+                (HeldBatch::Whole(batch), true) => {
+                    Some(Message::PartialBatch(PartialBatch::bare(batch)))
+                }
+                (HeldBatch::Partial(batch), _) => bare_parts.then(|| {
+                    let mut bare = batch.clone();
+                    bare.retain(|_| false);
+                    Message::PartialBatch(bare)
+                }),
+            });
+            let Some(answer) = answer else {
                 let is_pruned = self.scenario.prunes && disk.first() > Some(height);
                 self.outcome.coverage.note_if(is_pruned, Path::PrunedBatch);
                 return self.send(host, Recipient::One(to), Message::Lacking(height));
             };
-            self.send(host, Recipient::One(to), Message::Batch(batch));
+            self.send(host, Recipient::One(to), answer);
         }
     }
 
@@ -362,7 +382,9 @@ impl World<'_> {
                 None => self.propagate(host, to, message),
                 Some(bandwidth) if self.network.link(host, to).is_up => {
                     let connection = Connection { from: host, to, is_bulk: message.is_bulk() };
-                    bandwidth.push(connection, wire_bytes(message), message.clone());
+                    let bytes =
+                        wire_bytes(message) + self.scenario.machines.further_id_bytes(message);
+                    bandwidth.push(connection, bytes, message.clone());
                 }
                 Some(_) => {}
             }
@@ -372,6 +394,11 @@ impl World<'_> {
     /// One millisecond of every connection, if bandwidth is limited.
     pub(super) fn transfer(&mut self) {
         let Some(bandwidth) = &mut self.bandwidth else { return };
+        let slowed = self.conditions.iter().flat_map(|it| {
+            let mbit = if let Fault::SlowLink(mbit) = it.fault { Some(mbit) } else { None };
+            it.targets.iter().filter_map(move |member| Some((member.index(), mbit?)))
+        });
+        bandwidth.set_slow_hosts(slowed);
         for (connection, message) in bandwidth.advance() {
             if self.options.trace && connection.is_bulk {
                 let (Connection { from, to, .. }, bytes) = (connection, wire_bytes(&message));

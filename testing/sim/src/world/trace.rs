@@ -79,6 +79,7 @@ impl fmt::Display for Brief<'_> {
             Message::Committed(committed) => write!(f, "committed {}", rank(*committed)),
             Message::FetchedBundle(id, _) => write!(f, "fetched bundle of {}", named(id)),
             Message::FetchedInbox(inbox) => write!(f, "fetched round {}", inbox.round.header.round),
+            Message::PartialBatch(batch) => write!(f, "bare batch {}", batch.header().height),
             Message::Batch(batch) => write!(f, "batch {}", batch.header().height),
             Message::Closed(proof) => write!(f, "closed at {}", proof.header().height),
             other => write!(f, "{other:?}"),
