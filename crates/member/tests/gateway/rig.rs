@@ -155,6 +155,19 @@ impl Rig {
         batch
     }
 
+    /// The same, but the member has only the ids.
+    pub fn certify_bare(&mut self, transactions: &[Transaction]) {
+        self.log_time_ms += 1;
+        let entries = larkspur_proof::Entries::new(transactions.to_vec(), Vec::new());
+        let entries =
+            larkspur_proof::fixtures::in_bundles(entries, &[&"1".repeat(transactions.len())]);
+        let batch = self.log.append_with(self.log_time_ms, entries, |_| ());
+        let bare = larkspur_protocol::PartialBatch::bare(&self.claim(batch));
+        let at = self.unsynced.len() - 2;
+        self.unsynced[at] = Record::PartialBatch(bare.clone());
+        self.gateway.publish(bare);
+    }
+
     /// Publishes the next batch with an early certificate. Its ids are not claimed until it commits.
     pub fn certify_early(&mut self, transactions: &[Transaction]) -> Batch {
         self.log_time_ms += 1;

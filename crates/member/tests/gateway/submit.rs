@@ -130,6 +130,36 @@ async fn a_resubmission_gets_its_first_position_whatever_has_happened_since() {
     assert!(rig.submissions.is_empty());
 }
 
+/// The rig verifies each proof.
+#[tokio::test]
+async fn a_batch_with_bare_parts_confirms_its_waiters_and_later_repeats() {
+    let mut rig = Rig::new();
+    let (mut stream, sent) = (rig.stream().await, rig.transactions(100));
+    let own = [sent[99].clone(), sent[0].clone()];
+    stream.send(&own).await;
+    rig.take(2).await;
+    rig.certify_bare(&sent);
+    let positions = [Ok(at(0, 99)), Ok(at(0, 0))];
+    assert_eq!(stream.outcomes().await, positions);
+    let repeat = async |rig: &Rig| {
+        let mut stream = rig.stream().await;
+        stream.send(&own).await;
+        assert_eq!(stream.outcomes().await, positions);
+    };
+    repeat(&rig).await;
+    // From its stored tree, and then from its record.
+    rig.sync();
+    rig.pass_ms(100_000).await;
+    let trees = larkspur_store::Trees::new(&rig.store.reader);
+    until(async || trees.subtree(99).is_some()).await;
+    rig.pass_ms(1).await;
+    repeat(&rig).await;
+    let files = std::fs::read_dir(rig.dir.path()).unwrap().map(|it| it.unwrap().path());
+    let files = files.filter(|path| path.extension().is_some_and(|it| it == "trees"));
+    assert_eq!(files.map(|path| std::fs::remove_file(path).unwrap()).count(), 1);
+    repeat(&rig).await;
+}
+
 #[tokio::test]
 async fn what_another_member_had_sequenced_waits_for_its_certificate() {
     let mut rig = Rig::new();

@@ -281,12 +281,17 @@ impl World<'_> {
         let verdict = self.hosts[host]
             .disk
             .commit(write)
-            .and_then(|()| partial.iter().try_for_each(|batch| self.check_whole_copies(batch)))
+            .and_then(|()| {
+                partial.iter().try_for_each(|batch| self.check_whole_copies(host, batch))
+            })
             .and_then(|()| derived.map_or(Ok(()), |height| self.check_ids_known(host, height)));
         self.judge(verdict);
     }
 
     fn serve(&mut self, host: usize, to: MemberId, (from, count, bare_parts): (Height, u8, bool)) {
+        // In runs that are about bare parts, attackers send them whether or not they will do.
+        let is_tested = self.scenario.tuning.bare_parts_from_mbit.is_some();
+        let bare_parts = bare_parts || (is_tested && self.hosts[host].attacker.is_some());
         for height in (0..count.into()).map(|steps| from.plus(steps)) {
             let disk = &self.hosts[host].disk;
             let answer = disk.held(height).and_then(|batch| match (batch, bare_parts) {

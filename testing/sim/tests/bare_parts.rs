@@ -1,0 +1,79 @@
+//! Running members that catch up from the ids of what they missed (R21).
+
+use larkspur_sim::{Attack, Fault, Kind, LastWrite, Options, Outcome, Path, Scenario, run};
+
+fn play(scenario: &Scenario) -> Outcome {
+    let outcome = run(scenario, Options::default());
+    assert_eq!(outcome.violation, None, "with seed {}", scenario.seed);
+    outcome
+}
+
+/// Every load counts as high.
+fn busy(seed: u64, size: usize) -> Scenario {
+    let mut scenario = Scenario::calm(seed, size);
+    (scenario.tuning.bare_parts_from_mbit, scenario.traffic.gap_ms) = (Some(0), 10);
+    scenario
+}
+
+/// Nothing is posted meanwhile, so one disk is left with the payloads of those two seconds.
+#[test]
+fn all_settles_if_2f_lose_their_disks_just_after_the_other_f_caught_up_from_bare_parts() {
+    for size in [4, 7, 13] {
+        let (everyone, faulty) = (Vec::from_iter(0..size), usize::from(size) / 3);
+        let (behind, lost) = (&everyone[..faulty], &everyone[faulty + 1..]);
+        let scenario = busy(0, size.into())
+            .with(900, 4_000, &everyone, Fault::LedgerCutOff)
+            .with(1_000, 2_000, behind, Fault::LinksDown)
+            .with(3_600, 50, lost, Fault::LostDisk);
+        let outcome = play(&scenario);
+        assert!(outcome.bare_batches > 20 * faulty as u64, "{}", outcome.bare_batches);
+        assert_eq!(outcome.coverage.count(Path::RecoveredFromWipe), lost.len() as u64);
+        assert!(outcome.ended_ms < 60_000, "recovery took until {} ms", outcome.ended_ms);
+    }
+}
+
+/// Member 0 votes for blocks, and sees none of them commit.
+#[test]
+fn a_member_that_takes_bare_parts_keeps_the_payloads_that_it_voted_for() {
+    let deaf = |kind| Fault::Deaf(Some(kind));
+    let scenario = busy(0, 4).with(1_000, 3_000, &[0], deaf(Kind::OrderVote)).with(
+        1_000,
+        3_000,
+        &[0],
+        Fault::SlowJobs(2_000),
+    );
+    assert!(play(&scenario).coverage.count(Path::ServedBatch) > 20);
+}
+
+/// If members came back with bare parts, the last loss would take the last whole copy.
+#[test]
+fn every_member_may_lose_its_disk_in_turn_under_a_high_load() {
+    let mut scenario = busy(0, 4).with(500, 14_000, &[0, 1, 2, 3], Fault::LedgerCutOff);
+    for member in 0..4 {
+        scenario = scenario.with(2_000 + 3_500 * u64::from(member), 50, &[member], Fault::Wipe);
+    }
+    assert_eq!(play(&scenario).coverage.count(Path::RecoveredFromWipe), 4);
+}
+
+#[test]
+fn a_member_restarts_from_a_log_that_ends_with_a_bare_batch() {
+    for (seed, last_write) in (0..).zip([LastWrite::Lost, LastWrite::Torn, LastWrite::Kept]) {
+        let scenario = busy(seed, 4)
+            .with(1_000, 3_000, &[0], Fault::Deaf(Some(Kind::Proposal)))
+            .with(1_000, 3_000, &[0], Fault::Deaf(Some(Kind::Vote)))
+            .with(1_000, 3_000, &[0], Fault::Deaf(Some(Kind::Bundle)))
+            .with(1_000, 1_500, &[0], Fault::LinksDown)
+            .with(2_600, 50, &[0], Fault::Crash(last_write));
+        assert!(play(&scenario).bare_batches > 0, "{last_write:?}");
+    }
+}
+
+/// The attacker answers every request with bare parts.
+#[test]
+fn under_an_ordinary_load_a_member_takes_only_whole_batches() {
+    let mut scenario = busy(0, 4).attacked_by(&[1], &[Attack::Abstain]);
+    scenario.tuning.bare_parts_from_mbit = Some(500);
+    let outcome = play(&scenario.with(1_000, 2_000, &[0], Fault::Deaf(None)));
+    assert!(outcome.coverage.count(Path::ServedBatch) > 20);
+    assert_eq!(outcome.bare_batches, 0);
+}
