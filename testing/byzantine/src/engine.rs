@@ -165,6 +165,9 @@ impl Engine for ByzantineEngine {
         if tick_ms <= now.steady_ms {
             self.tick(now);
         }
+        for event in self.attacker.take_postponed(now.unix_ms) {
+            self.replica.handle(event, now);
+        }
         self.flush_attacker(now);
         self.replica.step(now)?.into_iter().for_each(|action| self.filter(action));
         self.flush_attacker(now);

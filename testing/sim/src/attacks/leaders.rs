@@ -227,6 +227,51 @@ impl Behavior for LateProposals {
     }
 }
 
+/// While it leads, its replica hears of bundles late. Its tuning fills the pipeline with empty blocks
+/// meanwhile, and voters get each QC later than it does. So it seems to be waiting for votes (T10).
+#[derive(Default)]
+pub struct FullPipeline {
+    /// Until when it keeps bundles back, so that none overtakes an earlier one after its term.
+    until_ms: u64,
+    is_leading: bool,
+    /// The proofs that came with the first block of its newest view.
+    opening: Option<(View, Progress)>,
+}
+
+impl Behavior for FullPipeline {
+    fn on_event(&mut self, context: &mut Context, event: &Event) -> bool {
+        const LATE_MS: u64 = 200;
+        let Event::Message(from, heard @ (Message::Bundle(_) | Message::Acknowledgements(_))) =
+            event
+        else {
+            return true;
+        };
+        if self.is_leading {
+            self.until_ms = context.unix_ms + LATE_MS;
+        }
+        let Some(delay_ms) = self.until_ms.checked_sub(context.unix_ms) else { return true };
+        context.receive_after(delay_ms, *from, heard.clone());
+        false
+    }
+
+    fn on_send(&mut self, context: &mut Context, to: MemberId, sent: Message) -> Option<Message> {
+        match sent {
+            _ if !context.honest.contains(to) => Some(sent),
+            Message::Vote(vote) if !context.is_honestly_led(vote.ballot.view) => None,
+            Message::Proposal(block, progress) => {
+                self.opening.take_if(|(view, _)| *view != progress.view());
+                let (_, opening) = self.opening.get_or_insert((progress.view(), progress));
+                Some(Message::Proposal(block, opening.clone()))
+            }
+            _ => Some(sent),
+        }
+    }
+
+    fn on_tick(&mut self, context: &mut Context, status: Status) {
+        self.is_leading = status.leader == context.me;
+    }
+}
+
 pub struct MuteLeader;
 
 impl Behavior for MuteLeader {

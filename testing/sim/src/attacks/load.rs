@@ -2,10 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use larkspur_proof::{Height, MemberId, MemberSet};
+use larkspur_proof::{Height, MemberId, MemberSet, TransactionDraft};
 use larkspur_protocol::{BundleRef, Cursor, Event, Load, Message, Qc, Status};
 
-use super::{Behavior, Context, LARGE_BYTES, keep_lanes};
+use super::{Behavior, Context, LARGE_BYTES, MOST_PAYLOAD_BYTES, keep_lanes};
 
 /// The attackers save up for the first half of this time, and release all at once.
 pub const CYCLE_MS: u64 = 3_000;
@@ -87,6 +87,31 @@ impl Behavior for IgnoreLanes {
             context.honest.iter().take(context.committee.max_faulty()).collect();
         keep_lanes(&mut sent, MemberSet(!ignored.0));
         Some(sent)
+    }
+}
+
+/// Uses up the budget for scarce bundles (L12) with copies of one transaction, which do not raise it.
+/// An attacker acknowledges neither its own lane nor the first honest one, so both are scarce.
+pub struct ScarceCopies;
+
+impl Behavior for ScarceCopies {
+    fn on_send(
+        &mut self,
+        context: &mut Context,
+        _: MemberId,
+        mut sent: Message,
+    ) -> Option<Message> {
+        let ignored: MemberSet = context.honest.iter().take(1).chain([context.me]).collect();
+        keep_lanes(&mut sent, MemberSet(!ignored.0));
+        Some(sent)
+    }
+
+    fn on_tick(&mut self, context: &mut Context, status: Status) {
+        const COPIES: usize = 8;
+        if status.voting && status.lane.bytes < 2 * COPIES * MOST_PAYLOAD_BYTES {
+            let draft = TransactionDraft { payload: &[0; MOST_PAYLOAD_BYTES], ..context.draft() };
+            context.transactions.extend(vec![(context.well_signed)(draft); COPIES]);
+        }
     }
 }
 

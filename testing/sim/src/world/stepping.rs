@@ -58,6 +58,9 @@ impl World<'_> {
             process.mailbox.push(submitted);
             process.mailbox.extend(self.scenario.wants_final.then_some(Event::FinalWanted));
         }
+        for event in target.attacker.iter_mut().flat_map(|it| it.take_postponed(unix_ms)) {
+            process.replica.handle(event, now);
+        }
         for mut event in process.mailbox.drain(..) {
             if target.attacker.as_mut().is_none_or(|it| it.on_event(&mut event, unix_ms)) {
                 process.replica.handle(event, now);
