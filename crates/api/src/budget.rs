@@ -57,8 +57,8 @@ fn is_within(span: Duration, of: Option<Instant>) -> bool {
 }
 
 impl State {
-    /// Spends `bytes` unless too much is owed. The caller then tries again after [`BURST`].
-    fn try_spend(&mut self, bytes: usize) -> bool {
+    /// Brings the debt and the rate up to date.
+    fn advance(&mut self) {
         let now = Instant::now();
         let passed = now - std::mem::replace(&mut self.updated, now);
         self.debt -= (self.rate * passed.as_secs_f64()).min(self.debt.max(0.0));
@@ -67,11 +67,16 @@ impl State {
             let doubling = DOUBLING[usize::from(is_within(SOON, self.backed_off))];
             self.rate *= passed.div_duration_f64(doubling).exp2();
         }
+    }
+
+    /// Spends `bytes` unless too much is owed. The caller then tries again after [`BURST`].
+    fn try_spend(&mut self, bytes: usize) -> bool {
+        self.advance();
         let has_room = self.debt <= self.rate * BURST.as_secs_f64();
         if has_room {
             self.debt += bytes as f64;
         } else {
-            self.limited = Some(now);
+            self.limited = Some(self.updated);
         }
         has_room
     }
@@ -100,6 +105,21 @@ impl Budget {
         let _front = shared.front.lock().await;
         while !shared.state.lock().try_spend(bytes) {
             sleep(BURST).await;
+        }
+    }
+
+    /// Waits for as long as `bytes` take at the rate alone, for what was fetched on a reader's behalf.
+    /// New batches earn nothing toward it, as they arrive on the same link and may already fill it.
+    pub async fn pay_from_rate(&self, bytes: usize) {
+        let Some(shared) = &self.0 else { return };
+        let mut owed = bytes as f64;
+        while owed > 0.0 {
+            let began = Instant::now();
+            sleep(BURST).await;
+            let mut state = shared.state.lock();
+            state.advance();
+            state.limited = Some(state.updated);
+            owed -= state.rate * began.elapsed().as_secs_f64();
         }
     }
 
@@ -193,6 +213,31 @@ mod tests {
         for uplink in [12.5, 125.0, 1_250.0] {
             let [read, _, congested] = play(uplink * 1e6, (36, 0), 0).await;
             assert!(read > 0.6 * uplink && congested < 0.1, "{read} of {uplink}, {congested}");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn fetches_for_readers_get_only_the_least_rate_while_the_link_has_a_queue() {
+        for (has_queue, mebibytes) in [(true, 36..44), (false, 1_000..u32::MAX)] {
+            let (budget, mut fetched) = (Budget::adaptive(), 0);
+            let reader = async {
+                loop {
+                    budget.pay_from_rate(1 << 20).await;
+                    fetched += 1;
+                }
+            };
+            let log = async {
+                for _ in 0..333 {
+                    sleep(Duration::from_millis(30)).await;
+                    budget.note_new_batch(4 << 20);
+                    has_queue.then(|| budget.back_off());
+                }
+            };
+            tokio::select! {
+                never = reader => never,
+                () = log => {}
+            }
+            assert!(mebibytes.contains(&fetched), "{fetched}");
         }
     }
 

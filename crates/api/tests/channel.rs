@@ -55,7 +55,7 @@ async fn requests_held_unread(posts: usize, post_bytes: usize) -> usize {
     let posting = async {
         for _ in 0..posts {
             let batches = vec![vec![0; post_bytes].into()];
-            ledger.post(v1::PostRequest { batches, newest_height: 0 }).await.unwrap_err();
+            ledger.post(v1::PostRequest { batches, ..Default::default() }).await.unwrap_err();
         }
     };
     tokio::select! {

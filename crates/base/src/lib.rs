@@ -8,6 +8,7 @@ pub mod handover;
 pub mod peers;
 pub mod refetch;
 pub mod stall;
+mod whole;
 
 use std::{convert::Infallible, path::Path, sync::Arc, time::Duration};
 
@@ -18,6 +19,8 @@ use larkspur_proof::{
 };
 use larkspur_store::{Error as StoreError, Reader};
 use tokio::sync::watch;
+
+pub use self::whole::WholeBatches;
 
 /// A kind of base ledger. It owns the files in which a node keeps what it has seen of the ledger.
 pub trait Backend: Sync {
@@ -89,7 +92,7 @@ pub trait BaseLedger: Send + Sync {
     fn add_epoch(&self, _committee: Arc<Committee>, _member: Option<(MemberId, SecretKey)>) {}
 
     /// Does this role's part in getting `log` settled. It outlasts any failure of the ledger.
-    fn run_poster(&self, log: Reader, role: Role) -> BoxFuture<'static, Infallible>;
+    fn run_poster(&self, log: WholeBatches, role: Role) -> BoxFuture<'static, Infallible>;
 
     /// Metrics that only this kind of ledger has.
     fn gauges(&self) -> Vec<Gauge> {

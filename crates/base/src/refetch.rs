@@ -1,5 +1,5 @@
-//! Fetches good copies of the batches that a store has found damaged, from its mirror, peers or the
-//! ledger.
+//! Fetches good copies of the batches that a store has found damaged, from its mirror or from
+//! whoever else holds them.
 
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
@@ -12,21 +12,18 @@ use crate::Batches;
 
 /// The most batches asked for at once.
 const RUN_BATCHES: u8 = 16;
-/// How long a source has for one request.
+/// How long the sources have for one request.
 const ANSWER_TIME: Duration = Duration::from_secs(2);
 /// The pause between two passes over the damaged batches.
 const PAUSE: Duration = Duration::from_millis(250);
 
-/// Repairs the store until it is dropped. `ask_peer` asks some other holder of the log for `count`
-/// batches from a height, and should choose another from time to time. It need not be trusted.
-pub async fn run<S: Stream<Item = Batch>>(
+/// Repairs the store until it is dropped. `holders` need not be trusted.
+pub async fn run(
     committees: impl Fn() -> Committees,
-    ledger: Arc<dyn Batches>,
+    holders: Arc<dyn Batches>,
     repairer: Repairer,
-    ask_peer: impl Fn(Height, u8) -> S,
 ) -> Infallible {
-    let ask_ledger =
-        |from, count: u8| ledger.read(from, count.into()).filter_map(async |batch| batch.ok());
+    let ask = |from, count: u8| holders.read(from, count.into()).filter_map(async |it| it.ok());
     loop {
         let mut below = Height(u64::MAX);
         while let Some((from, count)) = repairer.wanted(below, RUN_BATCHES) {
@@ -42,10 +39,7 @@ pub async fn run<S: Stream<Item = Batch>>(
             // rest are checked against, is then asked for alone.
             for (from, count) in [(from, count), (last, 1)] {
                 if repairer.wants(last) {
-                    offer(committees(), &repairer, ask_peer(from, count), count).await;
-                }
-                if repairer.wants(last) {
-                    offer(committees(), &repairer, ask_ledger(from, count), count).await;
+                    offer(committees(), &repairer, ask(from, count), count).await;
                 }
             }
             below = if repairer.wants(last) { from } else { last };

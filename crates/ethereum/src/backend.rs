@@ -17,12 +17,12 @@ use larkspur_api::{
     Channel, ChannelError, Code, Refusal, ledger_client,
     v1::{self, ledger_client::LedgerClient},
 };
-use larkspur_base::{Backend, Base, BaseLedger, Batches, Gauge, Monitor, Node, Role};
+use larkspur_base::{Backend, Base, BaseLedger, Batches, Gauge, Monitor, Node, Role, WholeBatches};
 use larkspur_client::EthereumNode;
 use larkspur_proof::{
     Batch, Committee, FinalRound, Height, Inbox, Round, RoundHeader, codec::Codec,
 };
-use larkspur_store::{Error as StoreError, Reader};
+use larkspur_store::Error as StoreError;
 use tokio::{sync::watch, task::spawn_blocking, time::sleep};
 
 use crate::{
@@ -111,8 +111,8 @@ impl BaseLedger for Ledger {
     }
 
     /// Whoever has no account posts nothing. Members have none.
-    fn run_poster(&self, log: Reader, _: Role) -> BoxFuture<'static, Infallible> {
-        poster::run(self.node.clone(), log, self.figures.clone())
+    fn run_poster(&self, log: WholeBatches, _: Role) -> BoxFuture<'static, Infallible> {
+        poster::run(self.node.clone(), log.log().clone(), self.figures.clone())
             .then(|_| future::pending())
             .boxed()
     }

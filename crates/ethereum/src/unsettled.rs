@@ -91,8 +91,8 @@ impl Unsettled {
         } else if settled == Height(0) {
             *self = Self::new(self.log.clone());
         } else {
-            let batch = self.log.batch(settled)?.ok_or_else(|| missing(settled))?;
-            let checkpoint = Checkpoint::read(&mut batch.checkpoint.clone()).map_err(unusable)?;
+            let batch = self.log.partial_batch(settled)?.ok_or_else(|| missing(settled))?;
+            let checkpoint = Checkpoint::read(&mut batch.checkpoint().clone()).map_err(unusable)?;
             if checkpoint.history().count() != settled.0 - 1 {
                 return Err(unusable("a checkpoint has the history of another height"));
             }

@@ -100,8 +100,7 @@ impl Follower {
         let Self { shared, writer, ids, validator, server } = self;
         let serve = server.serve(listener, http::router(&shared), future::pending());
         let anyone = Arc::new(archiving::supply::Anyone(shared.clone()));
-        let no_links = |_, _| futures::stream::empty();
-        let repair = refetch::run(|| shared.known(), anyone, writer.repairer(), no_links);
+        let repair = refetch::run(|| shared.known(), anyone, writer.repairer());
         let mut tasks = vec![
             shared.watch_sources().boxed(),
             repair.map(Ok).boxed(),
@@ -139,7 +138,7 @@ impl Shared {
             // These fail only without a sender, and `self` has that.
             _ = alarms.wait_for(|alarms| !must_stop(alarms)).await;
             let poster =
-                self.ledger.run_poster(self.reader.clone(), larkspur_base::Role::NonMember);
+                self.ledger.run_poster(self.reader.clone().into(), larkspur_base::Role::NonMember);
             tokio::select! {
                 never = poster => match never {},
                 _ = alarms.wait_for(must_stop) => {}

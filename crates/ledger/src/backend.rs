@@ -4,9 +4,9 @@ use std::{convert::Infallible, path::Path, sync::Arc};
 
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::BoxStream};
 use larkspur_api::{ChannelError, Refusal};
-use larkspur_base::{Backend, Base, BaseLedger, Batches, Monitor, Node, Role};
+use larkspur_base::{Backend, Base, BaseLedger, Batches, Monitor, Node, Role, WholeBatches};
 use larkspur_proof::{Batch, Committee, FinalRound, Height, Inbox, MemberId, Round, SecretKey};
-use larkspur_store::{Error as StoreError, Reader};
+use larkspur_store::Error as StoreError;
 
 use crate::{
     StandIn, poster,
@@ -73,7 +73,7 @@ impl BaseLedger for StandIn {
         self.seats().push(Seat { committee, member });
     }
 
-    fn run_poster(&self, log: Reader, role: Role) -> BoxFuture<'static, Infallible> {
+    fn run_poster(&self, log: WholeBatches, role: Role) -> BoxFuture<'static, Infallible> {
         poster::run(self.clone(), log, role).boxed()
     }
 }

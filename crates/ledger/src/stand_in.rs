@@ -181,17 +181,21 @@ impl StandIn {
     /// Posts encoded batches of consecutive heights. Posts may overlap in time: one that arrives
     /// early waits a little for those before it.
     pub async fn post(&self, batches: Vec<Bytes>) -> Result<Posted, Refusal> {
-        let request = self.request(v1::PostRequest { batches, newest_height: 0 });
+        let request = self.request(v1::PostRequest { batches, ..Default::default() });
         let v1::PostResponse { status, repeats, .. } = answer(self.bulk().post(request)).await?;
         Ok(Posted { status: self.verify_status(status.unwrap_or_default())?, repeats })
     }
 
     /// Asks which of the heights up to `newest` this member should post now (G15a). There may be none.
+    /// It first gives back the assignment that has the height `declined`.
     pub async fn ask_for_assignment(
         &self,
         newest: Height,
+        declined: Option<Height>,
     ) -> Result<(Status, Range<Height>), Refusal> {
-        let request = self.request(v1::PostRequest { batches: vec![], newest_height: newest.0 });
+        let (newest_height, declined_height) = (newest.0, declined.unwrap_or_default().0);
+        let request =
+            self.request(v1::PostRequest { batches: vec![], newest_height, declined_height });
         let answered = answer(self.client.clone().post(request)).await?;
         let from = Height(answered.assigned_from);
         let status = self.verify_status(answered.status.unwrap_or_default())?;

@@ -9,10 +9,10 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use futures::{Stream, stream};
 use larkspur_api::{Code, Refusal, server::Connection};
-use larkspur_proof::{FinalRound, Height, Position, Round};
+use larkspur_proof::{FinalRound, Height, Position, Round, codec::Codec};
 use tokio::time::timeout;
 
-use crate::{Host, encoding::Encoding};
+use crate::{Host, elsewhere, encoding::Encoding};
 
 /// How often a feed with nothing to send looks at the server's status.
 const STATUS_PERIOD: Duration = Duration::from_millis(250);
@@ -26,6 +26,15 @@ pub enum Cursor {
     Position(Position),
 }
 
+/// Whom a feed is for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Reader {
+    Client,
+    /// A member or follower that is itself looking for a batch. It is served only from this server's own
+    /// disk, or two nodes could ask each other for what neither has.
+    Node,
+}
+
 pub enum Item {
     /// A batch or its header, in the feed's encoding.
     Batch(Bytes),
@@ -35,6 +44,7 @@ pub enum Item {
 struct Feed {
     host: Arc<dyn Host>,
     connection: Connection,
+    reader: Reader,
     cursor: Cursor,
     stride: u64,
     encoding: Encoding,
@@ -50,7 +60,7 @@ pub fn check_ready(host: &dyn Host) -> Result<(), Refusal> {
 /// Every `stride`-th batch from `from`, or else from the newest. Its last item is why it ended.
 pub async fn open(
     host: Arc<dyn Host>,
-    connection: Connection,
+    (connection, reader): (Connection, Reader),
     from: Option<Cursor>,
     stride: u32,
     encoding: Encoding,
@@ -62,7 +72,7 @@ pub async fn open(
         position => position,
     };
     let (stride, round_sent) = (stride.max(1).into(), Round(0));
-    let mut feed = Feed { host, connection, cursor, stride, encoding, round_sent };
+    let mut feed = Feed { host, connection, reader, cursor, stride, encoding, round_sent };
     if feed.next_height().await?.is_some_and(|height| height < feed.host.log().oldest_height()) {
         return Err(Code::Pruned.into());
     }
@@ -111,6 +121,27 @@ impl Feed {
     }
 
     async fn read(&mut self, height: Height) -> Result<Bytes, Refusal> {
+        let (encoding, connection) = (self.encoding, self.connection.clone());
+        let may_fetch = self.reader == Reader::Client && !encoding.headers_only;
+        let failure = match self.read_own(height).await {
+            Err(failure) if may_fetch && elsewhere::may_help(&failure) => failure,
+            read => return read,
+        };
+        let locate = move |_: &_| Ok(Some((height, ())));
+        let (batch, ()) = elsewhere::fetch(&*self.host, &connection, locate, failure).await?;
+        // The batch may wait for a thread, and clients decide how many do.
+        let charge = connection.buffer(batch.data_bytes());
+        let encode = self.connection.work(move || {
+            let encoded = encoding.encode(&batch.certified, Some(batch.to_bytes().into()));
+            drop(charge);
+            Ok(connection.hold(encoded))
+        });
+        let encoded = encode.await?;
+        self.host.budget().spend(encoded.len()).await;
+        Ok(encoded)
+    }
+
+    async fn read_own(&mut self, height: Height) -> Result<Bytes, Refusal> {
         let encoding = self.encoding;
         if let Some(cached) = self.host.log().cached(height) {
             return cached.encoded(encoding).await;

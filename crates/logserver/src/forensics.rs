@@ -52,9 +52,9 @@ fn history_of(log: &Log) -> Result<(Height, History), Refusal> {
     if height == Height(0) {
         return Ok((height, History::default()));
     }
-    let batch = log.batch(height)?;
+    let header = log.certified(height)?.header.clone();
     // A closing header's checkpoint goes on with the next committee file.
-    let chain = Checkpoint::read(&mut batch.checkpoint.clone())?.chain(batch.header().clone());
+    let chain = Checkpoint::read(&mut log.checkpoint(height)?)?.chain(header);
     Ok((height, chain.history().clone()))
 }
 
@@ -72,9 +72,8 @@ impl Forensics for Service {
         }
         let read = move |log: &Log| {
             let certified_header = log.certified(height)?.to_bytes().into();
-            // A copy, as a slice would keep the whole batch in memory.
-            let copy = || log.batch(height).map(|it| Bytes::copy_from_slice(&it.checkpoint));
-            let checkpoint = if with_checkpoint { payer.hold(copy()?) } else { Bytes::new() };
+            let checkpoint =
+                if with_checkpoint { payer.hold(log.checkpoint(height)?) } else { Bytes::new() };
             Ok(v1::HeaderResponse { certified_header, checkpoint })
         };
         Ok(Response::new(self.log.read(&connection, read).await?))

@@ -13,7 +13,7 @@ use tonic::{Request, Response, Status};
 use crate::{
     Host,
     encoding::Encoding,
-    feed::{self, Cursor, Item},
+    feed::{self, Cursor, Item, Reader},
     lookup::{self, Key},
     parts,
 };
@@ -35,14 +35,24 @@ pub async fn follow(
     request: Request<v1::FollowRequest>,
 ) -> Result<Response<BoxStream<'static, Result<v1::FollowResponse, Status>>>, Status> {
     let connection = Connection::of(&request)?;
-    if !request.metadata().contains_key(STANDBY_HEADER) {
+    let reader = match request.metadata().contains_key(STANDBY_HEADER) {
+        true => Reader::Node,
+        false => Reader::Client,
+    };
+    if reader == Reader::Client {
         feed::check_ready(&*host)?;
     }
     let in_parts = request.metadata().contains_key(PARTS_HEADER);
     let v1::FollowRequest { from, headers_only, stride } = request.into_inner();
     let from = from.map(Cursor::from);
-    let feed =
-        feed::open(host, connection, from, stride, Encoding { json: false, headers_only }).await?;
+    let feed = feed::open(
+        host,
+        (connection, reader),
+        from,
+        stride,
+        Encoding { json: false, headers_only },
+    )
+    .await?;
     let responses =
         move |item| stream::iter(parts::responses(on_wire(item, headers_only), in_parts).map(Ok));
     Ok(Response::new(feed.map_err(Status::from).map_ok(responses).try_flatten().boxed()))

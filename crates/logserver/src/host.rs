@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use futures::future::BoxFuture;
 use larkspur_api::{Code, Refusal, server::Feeds};
+use larkspur_base::WholeBatches;
 use larkspur_proof::{Committees, FinalRound};
 
 use crate::log::Log;
@@ -22,6 +23,11 @@ pub trait Host: Send + Sync + 'static {
     /// What limits the feeds that are so far behind that they read from its disk.
     fn budget(&self) -> larkspur_api::budget::Budget {
         Default::default()
+    }
+
+    /// Where it gets a batch that its own disk cannot give whole, if anywhere.
+    fn whole_batches(&self) -> Option<&WholeBatches> {
+        None
     }
 
     /// The newest final round of the ledger that it knows.

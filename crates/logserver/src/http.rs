@@ -24,7 +24,7 @@ use crate::{
     Host,
     encoding::Encoding,
     explorer,
-    feed::{self, Cursor, Item},
+    feed::{self, Cursor, Item, Reader},
     json::Confirmation,
     lookup::{self, Key},
 };
@@ -94,8 +94,14 @@ pub async fn follow(
     let Query(query) = query.map_err(malformed)?;
     let (from, headers_only) = (query.start(Cursor::Height, Cursor::Position)?, query.headers_only);
     feed::check_ready(&*host)?;
-    let items =
-        feed::open(host, connection, from, 1, Encoding { json: true, headers_only }).await?;
+    let items = feed::open(
+        host,
+        (connection, Reader::Client),
+        from,
+        1,
+        Encoding { json: true, headers_only },
+    )
+    .await?;
     let lines = items.map(|item| {
         Ok::<_, Infallible>(match item {
             Ok(Item::Batch(line)) => line,

@@ -4,6 +4,7 @@
 //! [`log`] holds what has been published. [`grpc`] and [`http`] are the two forms of the API.
 //! [`ledger`] does the same for the settled log.
 
+mod elsewhere;
 mod encoding;
 mod explorer;
 mod feed;

@@ -4,7 +4,7 @@ use std::{convert::Infallible, path::Path, sync::Arc, time::Duration};
 
 use futures::{FutureExt, future::BoxFuture, stream::BoxStream};
 use larkspur_api::{ChannelError, Refusal};
-use larkspur_base::{Backend, Base, BaseLedger, Monitor, Node, Role};
+use larkspur_base::{Backend, Base, BaseLedger, Monitor, Node, Role, WholeBatches};
 use larkspur_ledger::{StandIn, StandInBackend};
 use larkspur_proof::{
     CertifiedHeader, Committee, FinalRound, Height, Inbox, MemberId, Round, SecretKey, codec::Codec,
@@ -56,7 +56,7 @@ impl FaultyPoster {
     /// It claims to have every height, also those that nobody has yet.
     async fn take_assignments(&self) -> Infallible {
         loop {
-            _ = self.ledger.ask_for_assignment(Height(u64::MAX)).await;
+            _ = self.ledger.ask_for_assignment(Height(u64::MAX), None).await;
             sleep(ASK_PAUSE).await;
         }
     }
@@ -110,8 +110,8 @@ impl BaseLedger for FaultyPoster {
         self.ledger.add_epoch(committee, member);
     }
 
-    fn run_poster(&self, log: Reader, _: Role) -> BoxFuture<'static, Infallible> {
-        let poster = self.clone();
+    fn run_poster(&self, log: WholeBatches, _: Role) -> BoxFuture<'static, Infallible> {
+        let (poster, log) = (self.clone(), log.log().clone());
         async move { tokio::join!(poster.take_assignments(), poster.post_repeats(log)).0 }.boxed()
     }
 }

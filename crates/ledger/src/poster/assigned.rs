@@ -1,6 +1,11 @@
 //! Striped posting (G15a): a member posts the heights that the ledger assigns to it.
 
-use std::{collections::HashMap, ops::Range, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeSet, HashMap},
+    ops::Range,
+    sync::Arc,
+    time::Duration,
+};
 
 use larkspur_api::{Refusal, tasks::Tasks};
 use larkspur_proof::{Batch, Height};
@@ -9,7 +14,7 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-use super::{Poster, Source, read_paced};
+use super::{Poster, Source, paced, read_own};
 use crate::StandIn;
 
 /// A member pauses for n times this between asks, so the ledger gets at most 500 a second.
@@ -25,7 +30,8 @@ impl<S: Source> Poster<S> {
         while self.status.is_assigning {
             let offered = unfinished.highest_acceptable().min(self.source.newest());
             let heights;
-            (self.status, heights) = self.ledger.ask_for_assignment(offered).await?;
+            (self.status, heights) =
+                self.ledger.ask_for_assignment(offered, unfinished.declined.pop_first()).await?;
             let heights = heights.start.max(Height(1))..heights.end.min(offered.next());
             if !heights.is_empty() {
                 let first = heights.start;
@@ -45,13 +51,19 @@ impl<S: Source> Poster<S> {
 /// The assignments that a member is delivering. Nobody signs the ledger's answers, so their number
 /// is bounded here too.
 struct Unfinished {
-    tasks: Tasks<Result<(), Refusal>>,
+    tasks: Tasks<Result<Option<Height>, Refusal>>,
     first_heights: HashMap<task::Id, Height>,
+    /// A height of each one that is yet to be given back. Each ask takes one away, and adds at most one.
+    declined: BTreeSet<Height>,
 }
 
 impl Unfinished {
     fn new() -> Self {
-        Self { tasks: Tasks::new(MAX_UNFINISHED), first_heights: HashMap::new() }
+        Self {
+            tasks: Tasks::new(MAX_UNFINISHED),
+            first_heights: HashMap::new(),
+            declined: BTreeSet::new(),
+        }
     }
 
     /// No height above this may be taken on now. The last place is kept for heights below all the
@@ -59,8 +71,11 @@ impl Unfinished {
     fn highest_acceptable(&mut self) -> Height {
         while let Some(Ok((task, posted))) = self.tasks.try_join_next() {
             self.first_heights.remove(&task);
-            // The ledger assigns those heights to another member.
-            _ = posted.inspect_err(|refusal| tracing::debug!(%refusal, "cannot post"));
+            match posted {
+                Ok(declined) => self.declined.extend(declined),
+                // The ledger assigns those heights to another member.
+                Err(refusal) => tracing::debug!(%refusal, "cannot post"),
+            }
         }
         match (self.tasks.room(), self.first_heights.values().min()) {
             (0, _) => Height(0),
@@ -72,24 +87,27 @@ impl Unfinished {
     fn start(
         &mut self,
         first: Height,
-        delivery: impl Future<Output = Result<(), Refusal>> + Send + 'static,
+        delivery: impl Future<Output = Result<Option<Height>, Refusal>> + Send + 'static,
     ) {
         self.first_heights.extend(self.tasks.try_spawn(delivery).map(|task| (task, first)));
     }
 }
 
+/// Returns the first height that this member's own disk cannot give whole, if any. Fetching that would use
+/// the link that has made the member fall behind, and many others have the batch.
 async fn post(
     ledger: StandIn,
     source: Arc<impl Source>,
     mut heights: Range<Height>,
-) -> Result<(), Refusal> {
+) -> Result<Option<Height>, Refusal> {
     while !heights.is_empty() {
-        let batches = read_paced(&ledger, &source, heights.clone(), Batch::MAX_BYTES / 2).await?;
+        let read = |limit_bytes| read_own(source.clone(), heights.clone(), limit_bytes);
+        let batches = paced(&ledger, Batch::MAX_BYTES / 2, read).await.unwrap_or_default();
         if batches.is_empty() {
-            break;
+            return Ok(Some(heights.start));
         }
         heights.start = heights.start.plus(batches.len() as u64);
         ledger.post(batches).await?;
     }
-    Ok(())
+    Ok(None)
 }

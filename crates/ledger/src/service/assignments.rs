@@ -72,6 +72,14 @@ struct Assignment {
     heights: Range<Height>,
     /// Who was asked and when. All but the last were late.
     holders: Vec<(MemberId, Instant)>,
+    /// The last of them has given it back.
+    is_declined: bool,
+}
+
+impl Assignment {
+    fn is_held_by(&self, member: MemberId) -> bool {
+        self.holders.last().is_some_and(|holder| holder.0 == member)
+    }
 }
 
 impl Assignments {
@@ -143,6 +151,13 @@ impl Assignments {
         self.arrived.swap_remove(index.expect("it has arrived"));
     }
 
+    /// Takes back the assignment that has `height`, and says whether `member` held it. It is then late at once,
+    /// so a faulty member is suspended for declining too, and gains nothing by it.
+    pub(super) fn decline(&mut self, member: MemberId, height: Height) -> bool {
+        let mut held = self.open.iter_mut().filter(|it| it.is_held_by(member));
+        held.find(|it| it.heights.contains(&height)).map(|it| it.is_declined = true).is_some()
+    }
+
     /// The heights that `member` should post now, if any. Its log ends at `newest`.
     pub(super) fn assign(
         &mut self,
@@ -172,7 +187,7 @@ impl Assignments {
             // The link idles while a full window waits for its first, so a second copy of that costs nothing.
             let holds_all_up = index == 0 && is_full && 2 * awaited.len() <= self.open.len();
             let margin = if holds_all_up { Duration::ZERO } else { MARGIN };
-            if now - since <= 2 * usual + margin {
+            if now - since <= 2 * usual + margin && !it.is_declined {
                 held += usize::from(holder == member);
             } else if holder != member && it.heights.start <= newest {
                 late = late.or(Some((index, holder)));
@@ -190,10 +205,13 @@ impl Assignments {
         let start = self.open.back().map_or(posted.next(), |last| last.heights.end);
         let count = (POST_BYTES / self.batch_bytes.max(1)).clamp(1, MAX_BATCHES);
         let heights = start..start.plus(count as u64).min(newest.next());
-        if heights.is_empty() || is_full {
+        // It would probably decline the next heights too.
+        let is_declining = self.open.iter().any(|it| it.is_declined && it.is_held_by(member));
+        if heights.is_empty() || is_full || is_declining {
             return None;
         }
-        self.open.push_back(Assignment { heights: heights.clone(), holders: vec![(member, now)] });
+        let holders = vec![(member, now)];
+        self.open.push_back(Assignment { heights: heights.clone(), holders, is_declined: false });
         Some(heights)
     }
 
@@ -204,9 +222,13 @@ impl Assignments {
         (member, newest): (MemberId, Height),
         now: Instant,
     ) -> Range<Height> {
-        let Assignment { heights, holders } = &mut self.open[index];
+        let Assignment { heights, holders, is_declined } = &mut self.open[index];
         let end = heights.end.min(newest.next());
-        let rest = Assignment { heights: end..heights.end, holders: holders.clone() };
+        let rest = Assignment {
+            heights: end..heights.end,
+            holders: holders.clone(),
+            is_declined: std::mem::take(is_declined),
+        };
         heights.end = end;
         holders.retain(|&(it, _)| it != member);
         holders.push((member, now));
@@ -403,6 +425,36 @@ mod tests {
         assert_eq!(ask(0, u64::MAX, 0), Some(Height(1)..Height(9)));
         assert_eq!(ask(1, 1, 1), Some(Height(1)..Height(2)));
         assert_eq!(ask(2, 3, 1), Some(Height(2)..Height(4)));
+    }
+
+    #[test]
+    fn a_declined_assignment_goes_to_the_next_member_that_asks() {
+        let (committee, now) = (Fixture::new(4).committee, Instant::now());
+        let mut table = Assignments { ignores_rate: true, ..Assignments::default() };
+        let mut ask = |member, declined| {
+            table.decline(MemberId(member), Height(declined));
+            let heights = table.assign(&committee, (MemberId(member), Height(99)), Height(0), now);
+            heights.map(|it| it.start.0..it.end.0)
+        };
+        assert_eq!(ask(0, 0), Some(1..9));
+        assert_eq!(ask(1, 3), Some(9..17), "only its holder can decline it");
+        assert_eq!(ask(0, 3), None);
+        assert_eq!(ask(2, 0), Some(1..9));
+        assert_eq!(ask(0, 3), None, "it is suspended");
+        assert_eq!(ask(3, 0), Some(17..25));
+    }
+
+    #[test]
+    fn members_that_have_all_declined_can_take_over_from_each_other() {
+        let (committee, now) = (Fixture::new(4).committee, Instant::now());
+        let mut table = Assignments { ignores_rate: true, ..Assignments::default() };
+        let ask = |table: &mut Assignments, member| {
+            table.assign(&committee, (MemberId(member), Height(99)), Height(0), now)
+        };
+        let held = [0, 1].map(|member| ask(&mut table, member).unwrap());
+        table.decline(MemberId(0), held[0].start);
+        table.decline(MemberId(1), held[1].start);
+        assert_eq!(ask(&mut table, 1).as_ref(), Some(&held[0]));
     }
 
     #[test]

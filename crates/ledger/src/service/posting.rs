@@ -49,12 +49,16 @@ impl Ledger {
         member(party).is_some() && self.assignments().is_active(Instant::now())
     }
 
-    /// The heights up to `newest` that `party` should post now. There may be none.
-    pub(super) fn assign(&self, party: Party, newest: Height) -> Range<Height> {
+    /// The heights up to `newest` that `party` should post now. There may be none. It first takes back
+    /// the assignment that has the height `declined`.
+    pub(super) fn assign(&self, party: Party, newest: Height, declined: Height) -> Range<Height> {
         let (committee, mut assignments) = (self.committee(), self.assignments());
         // Read under the lock, so that a post which has just been stored is not taken for missing.
         let posted = self.tip.borrow().posted.height;
-        let assign = |it| assignments.assign(&committee, (it, newest), posted, Instant::now());
+        let assign = |member| {
+            self.metrics.declined_assignments.inc_by(assignments.decline(member, declined).into());
+            assignments.assign(&committee, (member, newest), posted, Instant::now())
+        };
         let heights = member(party).and_then(assign).unwrap_or_default();
         self.metrics.assigned_batches.inc_by(heights.end.0 - heights.start.0);
         heights

@@ -5,7 +5,7 @@ use std::{io, sync::Arc, time::Duration};
 use futures::FutureExt;
 use larkspur_api::budget::Budget;
 use larkspur_archive::Custody;
-use larkspur_base::{Base, Node};
+use larkspur_base::{Base, Node, WholeBatches};
 use larkspur_proof::{Committee, Committees};
 use larkspur_protocol::{Load, OldLane, Recovered};
 use larkspur_store::{Ids, OpeningsFile, Reader, Store, Writer};
@@ -26,6 +26,7 @@ use crate::{
     epochs::Epochs,
     feeds::Feeds,
     gateway::{self, Gateway},
+    holders::Holders,
     keys::{KeyRing, Seat},
     links::Port,
     metrics::{Metrics, UnmirroredBatches},
@@ -66,6 +67,8 @@ pub(super) struct Process<'a> {
     pub pool: Pool,
     pub writer: Arc<Mutex<Writer>>,
     pub reader: Reader,
+    pub holders: Arc<Holders>,
+    pub whole: WholeBatches,
     pub ids: Ids,
     pub openings: Arc<OpeningsFile>,
     pub base: Base,
@@ -135,10 +138,12 @@ impl Member<'_> {
         let shutter = CancellationToken::new();
         let gateway::Routes { public, admin, .. } = plans.routes();
         let public = public.merge(crate::handover::router(&epochs, base.ledger.clone()));
+        let holders = Arc::new(Holders::default());
+        let whole = WholeBatches::new(reader.clone(), holders.clone());
         let gateway = Arc::new(Gateway::start(gateway::Context {
             committees: epochs.subscribe(),
             config: (*config).clone(),
-            reader: reader.clone(),
+            batches: whole.clone(),
             ids: ids.clone(),
             openings: openings.kept().clone(),
             submissions: submitter,
@@ -167,6 +172,8 @@ impl Member<'_> {
             pool,
             writer,
             reader,
+            holders,
+            whole,
             ids,
             openings,
             base,
@@ -304,6 +311,8 @@ impl Process<'_> {
             archives: &self.member.archives,
             witness,
             reader: &self.reader,
+            holders: &self.holders,
+            whole: &self.whole,
             repairer: self.writer.lock().repairer(),
             status: &self.status,
             metrics: &self.metrics,

@@ -2,6 +2,7 @@
 //! hand.
 
 mod abuse;
+mod bare;
 mod credentials;
 mod early;
 mod epochs;

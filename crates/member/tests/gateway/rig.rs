@@ -7,10 +7,13 @@ use std::{
 
 use bytes::Bytes;
 use larkspur_api::{
-    Channel, Code, Refusal, member_client,
+    Channel, Code, Refusal,
+    budget::Budget,
+    member_client,
     uptime::Uptime,
     v1::{self, member_client::MemberClient},
 };
+use larkspur_base::WholeBatches;
 use larkspur_member::{
     Config, Status,
     gateway::{Context, Gateway},
@@ -55,7 +58,33 @@ pub fn at(round: u64, offset: u32) -> Position {
     Position { round: Round(round), offset }
 }
 
+fn start(
+    config: &Config,
+    committees: &watch::Sender<std::sync::Arc<larkspur_proof::Committees>>,
+    status: &watch::Sender<Status>,
+    store: &Store,
+    batches: WholeBatches,
+    budget: Budget,
+) -> (Gateway, mpsc::Receiver<Vec<Transaction>>) {
+    let (sender, submissions) = mpsc::channel(1 << 16);
+    let context = Context {
+        budget,
+        pool: larkspur_member::Pool::start(config, &Default::default()).expect("there are threads"),
+        openings: Default::default(),
+        committees: committees.subscribe(),
+        routes: Default::default(),
+        config: config.clone(),
+        batches,
+        ids: store.ids.clone(),
+        submissions: sender,
+        status: status.subscribe(),
+        registry: Default::default(),
+    };
+    (Gateway::start(context).unwrap(), submissions)
+}
+
 pub struct Rig {
+    config: Config,
     pub gateway: Gateway,
     pub fixture: Fixture,
     pub committees: watch::Sender<std::sync::Arc<larkspur_proof::Committees>>,
@@ -65,7 +94,7 @@ pub struct Rig {
     pub log: Log,
     pub store: Store,
     salt: u64,
-    unsynced: Vec<Record>,
+    pub unsynced: Vec<Record>,
     pub dir: tempfile::TempDir,
 }
 
@@ -86,24 +115,12 @@ impl Rig {
             voting: true,
             ..Status::new(fixture.committee.clone(), Some(MemberId(2)))
         });
-        let (sender, submissions) = mpsc::channel(1 << 16);
         let committees = watch::Sender::new(std::sync::Arc::new(fixture.committee.clone().into()));
-        let context = Context {
-            budget: Default::default(),
-            pool: larkspur_member::Pool::start(&config, &Default::default())
-                .expect("there are threads"),
-            openings: Default::default(),
-            committees: committees.subscribe(),
-            routes: Default::default(),
-            config,
-            reader: store.reader.clone(),
-            ids: store.ids.clone(),
-            submissions: sender,
-            status: status.subscribe(),
-            registry: Default::default(),
-        };
+        let (batches, budget) = (store.reader.clone().into(), Budget::default());
+        let (gateway, submissions) = start(&config, &committees, &status, &store, batches, budget);
         Self {
-            gateway: Gateway::start(context).unwrap(),
+            gateway,
+            config,
             log_time_ms: SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_millis() as u64,
             log: fixture.log(),
             salt: 0,
@@ -115,6 +132,12 @@ impl Rig {
             submissions,
             store,
         }
+    }
+
+    /// Starts another gateway, which has only what is stored.
+    pub fn restart(&mut self, batches: WholeBatches, budget: Budget) {
+        (self.gateway, self.submissions) =
+            start(&self.config, &self.committees, &self.status, &self.store, batches, budget);
     }
 
     /// New transactions that expire a minute after log time.

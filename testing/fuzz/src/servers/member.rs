@@ -68,7 +68,7 @@ pub static GATEWAY: LazyLock<Ports> = LazyLock::new(|| {
         committees: watch::channel(std::sync::Arc::new(committee().clone().into())).1,
         routes: Default::default(),
         config,
-        reader: store.reader.clone(),
+        batches: store.reader.clone().into(),
         ids: store.ids.clone(),
         submissions,
         status: status.subscribe(),

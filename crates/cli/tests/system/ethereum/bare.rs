@@ -69,7 +69,7 @@ impl Bare {
             budget: Default::default(),
         };
         let ledger = self.node.connect(own).unwrap().ledger;
-        let poster = ledger.run_poster(store.reader.clone(), Role::NonMember);
+        let poster = ledger.run_poster(store.reader.clone().into(), Role::NonMember);
         let settled = until("the last header is settled", async || {
             self.node.newest().await.unwrap().is_some_and(|round| round.settled_root == root)
         });

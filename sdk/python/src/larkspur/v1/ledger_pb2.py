@@ -25,7 +25,7 @@ _sym_db = _symbol_database.Default()
 from larkspur.v1 import common_pb2 as larkspur_dot_v1_dot_common__pb2
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x18larkspur/v1/ledger.proto\x12\x0blarkspur.v1\x1a\x18larkspur/v1/common.proto\"5\n\x0bPostRequest\x12\x0f\n\x07\x62\x61tches\x18\x01 \x03(\x0c\x12\x15\n\rnewest_height\x18\x02 \x01(\x04\"\x8e\x01\n\x0cPostResponse\x12)\n\x06status\x18\x01 \x01(\x0b\x32\x19.larkspur.v1.LedgerStatus\x12\x0f\n\x07repeats\x18\x02 \x01(\r\x12\x13\n\x0b\x63\x61tching_up\x18\x03 \x01(\x08\x12\x15\n\rassigned_from\x18\x04 \x01(\x04\x12\x16\n\x0e\x61ssigned_count\x18\x05 \x01(\r\"#\n\x0c\x46orceRequest\x12\x13\n\x0btransaction\x18\x01 \x01(\x0c\"I\n\rForceResponse\x12\x11\n\x07receipt\x18\x01 \x01(\x0cH\x00\x12\x1a\n\x10settlement_proof\x18\x02 \x01(\x0cH\x00\x42\t\n\x07outcome\"#\n\rRoundsRequest\x12\x12\n\nfrom_round\x18\x01 \x01(\x04\"\x1f\n\x0eRoundsResponse\x12\r\n\x05inbox\x18\x01 \x01(\x0c\"1\n\x0bReadRequest\x12\x13\n\x0b\x66rom_height\x18\x01 \x01(\x04\x12\r\n\x05\x63ount\x18\x02 \x01(\r\"\x1d\n\x0cReadResponse\x12\r\n\x05\x62\x61tch\x18\x01 \x01(\x0c\"u\n\x08Standing\x12\x1a\n\x10settlement_proof\x18\x01 \x01(\x0cH\x00\x12\x16\n\x0c\x66orced_proof\x18\x02 \x01(\x0cH\x00\x12\x11\n\x07receipt\x18\x03 \x01(\x0cH\x00\x12\x19\n\x0fpreconfirmation\x18\x04 \x01(\x0cH\x00\x42\x07\n\x05proof\" \n\rSettleRequest\x12\x0f\n\x07heights\x18\x01 \x03(\x06\";\n\x0eSettleResponse\x12\x13\n\x0b\x66inal_round\x18\x01 \x01(\x0c\x12\x14\n\x0cheader_paths\x18\x02 \x03(\x0c\"+\n\x0e\x41\x62senceRequest\x12\x13\n\x0btransaction\x18\x02 \x01(\x0cJ\x04\x08\x01\x10\x02\" \n\x0f\x41\x62senceResponse\x12\r\n\x05proof\x18\x01 \x01(\x0c\"\x15\n\x13LedgerStatusRequest\"\xc7\x01\n\x0cLedgerStatus\x12\x15\n\rposted_height\x18\x01 \x01(\x04\x12\x13\n\x0b\x66inal_round\x18\x02 \x01(\x0c\x12\x15\n\rsettled_ahead\x18\x03 \x01(\x04\x12\x10\n\x08round_ms\x18\x04 \x01(\x04\x12\x14\n\x0c\x64\x61maged_from\x18\x05 \x01(\x04\x12\x15\n\rdamaged_count\x18\x06 \x01(\r\x12\x11\n\tassigning\x18\t \x01(\x08\x12\x16\n\x0e\x61waited_height\x18\n \x01(\x04J\x04\x08\x07\x10\x08J\x04\x08\x08\x10\t\"V\n\x06Signed\x12\x13\n\x0b\x66inal_round\x18\x01 \x01(\x0c\x12\x0f\n\x07receipt\x18\x02 \x01(\x0c\x12\x10\n\x08\x63omplete\x18\x03 \x01(\x08\x12\x14\n\x0cstart_number\x18\x04 \x01(\x0c\"5\n\x07\x45xcerpt\x12\x14\n\x0c\x66inal_rounds\x18\x01 \x03(\x0c\x12\x14\n\x0csigned_slots\x18\x02 \x03(\x0c\"<\n\x06Wanted\x12\r\n\x05round\x18\x01 \x01(\x04\x12#\n\x04slot\x18\x02 \x01(\x0b\x32\x15.larkspur.v1.Position\"\xcc\x01\n\x0eWitnessRequest\x12!\n\x04seen\x18\x01 \x01(\x0b\x32\x13.larkspur.v1.Signed\x12\x18\n\x10\x63\x65rtified_header\x18\x02 \x01(\x0c\x12\x0c\n\x04wait\x18\x03 \x01(\x08\x12#\n\x06wanted\x18\x04 \x01(\x0b\x32\x13.larkspur.v1.Wanted\x12%\n\x07\x65xcerpt\x18\x05 \x01(\x0b\x32\x14.larkspur.v1.Excerpt\x12\r\n\x05\x64raft\x18\x06 \x01(\x0c\x12\x14\n\x0ckeeps_drafts\x18\x07 \x01(\x08\"\xdf\x01\n\x0fWitnessResponse\x12#\n\x06newest\x18\x01 \x01(\x0b\x32\x13.larkspur.v1.Signed\x12\x10\n\x08\x64isowned\x18\x02 \x01(\x08\x12\x15\n\rposted_header\x18\x03 \x01(\x0c\x12%\n\x07\x65xcerpt\x18\x04 \x01(\x0b\x32\x14.larkspur.v1.Excerpt\x12#\n\x06wanted\x18\x05 \x01(\x0b\x32\x13.larkspur.v1.Wanted\x12\r\n\x05\x64raft\x18\x06 \x01(\x0c\x12\x10\n\x08\x63lock_ms\x18\x07 \x01(\x04\x12\x11\n\tdisowning\x18\x08 \x01(\x0c\x32\xa6\x05\n\x06Ledger\x12;\n\x04Post\x12\x18.larkspur.v1.PostRequest\x1a\x19.larkspur.v1.PostResponse\x12>\n\x05\x46orce\x12\x19.larkspur.v1.ForceRequest\x1a\x1a.larkspur.v1.ForceResponse\x12\x43\n\x06Rounds\x12\x1a.larkspur.v1.RoundsRequest\x1a\x1b.larkspur.v1.RoundsResponse0\x01\x12\x43\n\x06\x46ollow\x12\x1a.larkspur.v1.FollowRequest\x1a\x1b.larkspur.v1.FollowResponse0\x01\x12=\n\x04Read\x12\x18.larkspur.v1.ReadRequest\x1a\x19.larkspur.v1.ReadResponse0\x01\x12;\n\x06Lookup\x12\x1a.larkspur.v1.LookupRequest\x1a\x15.larkspur.v1.Standing\x12\x41\n\x06Settle\x12\x1a.larkspur.v1.SettleRequest\x1a\x1b.larkspur.v1.SettleResponse\x12I\n\x0cProveAbsence\x12\x1b.larkspur.v1.AbsenceRequest\x1a\x1c.larkspur.v1.AbsenceResponse\x12\x45\n\x06Status\x12 .larkspur.v1.LedgerStatusRequest\x1a\x19.larkspur.v1.LedgerStatus\x12\x44\n\x07Witness\x12\x1b.larkspur.v1.WitnessRequest\x1a\x1c.larkspur.v1.WitnessResponseb\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x18larkspur/v1/ledger.proto\x12\x0blarkspur.v1\x1a\x18larkspur/v1/common.proto\"N\n\x0bPostRequest\x12\x0f\n\x07\x62\x61tches\x18\x01 \x03(\x0c\x12\x15\n\rnewest_height\x18\x02 \x01(\x04\x12\x17\n\x0f\x64\x65\x63lined_height\x18\x03 \x01(\x04\"\x8e\x01\n\x0cPostResponse\x12)\n\x06status\x18\x01 \x01(\x0b\x32\x19.larkspur.v1.LedgerStatus\x12\x0f\n\x07repeats\x18\x02 \x01(\r\x12\x13\n\x0b\x63\x61tching_up\x18\x03 \x01(\x08\x12\x15\n\rassigned_from\x18\x04 \x01(\x04\x12\x16\n\x0e\x61ssigned_count\x18\x05 \x01(\r\"#\n\x0c\x46orceRequest\x12\x13\n\x0btransaction\x18\x01 \x01(\x0c\"I\n\rForceResponse\x12\x11\n\x07receipt\x18\x01 \x01(\x0cH\x00\x12\x1a\n\x10settlement_proof\x18\x02 \x01(\x0cH\x00\x42\t\n\x07outcome\"#\n\rRoundsRequest\x12\x12\n\nfrom_round\x18\x01 \x01(\x04\"\x1f\n\x0eRoundsResponse\x12\r\n\x05inbox\x18\x01 \x01(\x0c\"1\n\x0bReadRequest\x12\x13\n\x0b\x66rom_height\x18\x01 \x01(\x04\x12\r\n\x05\x63ount\x18\x02 \x01(\r\"\x1d\n\x0cReadResponse\x12\r\n\x05\x62\x61tch\x18\x01 \x01(\x0c\"u\n\x08Standing\x12\x1a\n\x10settlement_proof\x18\x01 \x01(\x0cH\x00\x12\x16\n\x0c\x66orced_proof\x18\x02 \x01(\x0cH\x00\x12\x11\n\x07receipt\x18\x03 \x01(\x0cH\x00\x12\x19\n\x0fpreconfirmation\x18\x04 \x01(\x0cH\x00\x42\x07\n\x05proof\" \n\rSettleRequest\x12\x0f\n\x07heights\x18\x01 \x03(\x06\";\n\x0eSettleResponse\x12\x13\n\x0b\x66inal_round\x18\x01 \x01(\x0c\x12\x14\n\x0cheader_paths\x18\x02 \x03(\x0c\"+\n\x0e\x41\x62senceRequest\x12\x13\n\x0btransaction\x18\x02 \x01(\x0cJ\x04\x08\x01\x10\x02\" \n\x0f\x41\x62senceResponse\x12\r\n\x05proof\x18\x01 \x01(\x0c\"\x15\n\x13LedgerStatusRequest\"\xc7\x01\n\x0cLedgerStatus\x12\x15\n\rposted_height\x18\x01 \x01(\x04\x12\x13\n\x0b\x66inal_round\x18\x02 \x01(\x0c\x12\x15\n\rsettled_ahead\x18\x03 \x01(\x04\x12\x10\n\x08round_ms\x18\x04 \x01(\x04\x12\x14\n\x0c\x64\x61maged_from\x18\x05 \x01(\x04\x12\x15\n\rdamaged_count\x18\x06 \x01(\r\x12\x11\n\tassigning\x18\t \x01(\x08\x12\x16\n\x0e\x61waited_height\x18\n \x01(\x04J\x04\x08\x07\x10\x08J\x04\x08\x08\x10\t\"V\n\x06Signed\x12\x13\n\x0b\x66inal_round\x18\x01 \x01(\x0c\x12\x0f\n\x07receipt\x18\x02 \x01(\x0c\x12\x10\n\x08\x63omplete\x18\x03 \x01(\x08\x12\x14\n\x0cstart_number\x18\x04 \x01(\x0c\"5\n\x07\x45xcerpt\x12\x14\n\x0c\x66inal_rounds\x18\x01 \x03(\x0c\x12\x14\n\x0csigned_slots\x18\x02 \x03(\x0c\"<\n\x06Wanted\x12\r\n\x05round\x18\x01 \x01(\x04\x12#\n\x04slot\x18\x02 \x01(\x0b\x32\x15.larkspur.v1.Position\"\xcc\x01\n\x0eWitnessRequest\x12!\n\x04seen\x18\x01 \x01(\x0b\x32\x13.larkspur.v1.Signed\x12\x18\n\x10\x63\x65rtified_header\x18\x02 \x01(\x0c\x12\x0c\n\x04wait\x18\x03 \x01(\x08\x12#\n\x06wanted\x18\x04 \x01(\x0b\x32\x13.larkspur.v1.Wanted\x12%\n\x07\x65xcerpt\x18\x05 \x01(\x0b\x32\x14.larkspur.v1.Excerpt\x12\r\n\x05\x64raft\x18\x06 \x01(\x0c\x12\x14\n\x0ckeeps_drafts\x18\x07 \x01(\x08\"\xdf\x01\n\x0fWitnessResponse\x12#\n\x06newest\x18\x01 \x01(\x0b\x32\x13.larkspur.v1.Signed\x12\x10\n\x08\x64isowned\x18\x02 \x01(\x08\x12\x15\n\rposted_header\x18\x03 \x01(\x0c\x12%\n\x07\x65xcerpt\x18\x04 \x01(\x0b\x32\x14.larkspur.v1.Excerpt\x12#\n\x06wanted\x18\x05 \x01(\x0b\x32\x13.larkspur.v1.Wanted\x12\r\n\x05\x64raft\x18\x06 \x01(\x0c\x12\x10\n\x08\x63lock_ms\x18\x07 \x01(\x04\x12\x11\n\tdisowning\x18\x08 \x01(\x0c\x32\xa6\x05\n\x06Ledger\x12;\n\x04Post\x12\x18.larkspur.v1.PostRequest\x1a\x19.larkspur.v1.PostResponse\x12>\n\x05\x46orce\x12\x19.larkspur.v1.ForceRequest\x1a\x1a.larkspur.v1.ForceResponse\x12\x43\n\x06Rounds\x12\x1a.larkspur.v1.RoundsRequest\x1a\x1b.larkspur.v1.RoundsResponse0\x01\x12\x43\n\x06\x46ollow\x12\x1a.larkspur.v1.FollowRequest\x1a\x1b.larkspur.v1.FollowResponse0\x01\x12=\n\x04Read\x12\x18.larkspur.v1.ReadRequest\x1a\x19.larkspur.v1.ReadResponse0\x01\x12;\n\x06Lookup\x12\x1a.larkspur.v1.LookupRequest\x1a\x15.larkspur.v1.Standing\x12\x41\n\x06Settle\x12\x1a.larkspur.v1.SettleRequest\x1a\x1b.larkspur.v1.SettleResponse\x12I\n\x0cProveAbsence\x12\x1b.larkspur.v1.AbsenceRequest\x1a\x1c.larkspur.v1.AbsenceResponse\x12\x45\n\x06Status\x12 .larkspur.v1.LedgerStatusRequest\x1a\x19.larkspur.v1.LedgerStatus\x12\x44\n\x07Witness\x12\x1b.larkspur.v1.WitnessRequest\x1a\x1c.larkspur.v1.WitnessResponseb\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
@@ -33,45 +33,45 @@ _builder.BuildTopDescriptorsAndMessages(DESCRIPTOR, 'larkspur.v1.ledger_pb2', _g
 if not _descriptor._USE_C_DESCRIPTORS:
   DESCRIPTOR._loaded_options = None
   _globals['_POSTREQUEST']._serialized_start=67
-  _globals['_POSTREQUEST']._serialized_end=120
-  _globals['_POSTRESPONSE']._serialized_start=123
-  _globals['_POSTRESPONSE']._serialized_end=265
-  _globals['_FORCEREQUEST']._serialized_start=267
-  _globals['_FORCEREQUEST']._serialized_end=302
-  _globals['_FORCERESPONSE']._serialized_start=304
-  _globals['_FORCERESPONSE']._serialized_end=377
-  _globals['_ROUNDSREQUEST']._serialized_start=379
-  _globals['_ROUNDSREQUEST']._serialized_end=414
-  _globals['_ROUNDSRESPONSE']._serialized_start=416
-  _globals['_ROUNDSRESPONSE']._serialized_end=447
-  _globals['_READREQUEST']._serialized_start=449
-  _globals['_READREQUEST']._serialized_end=498
-  _globals['_READRESPONSE']._serialized_start=500
-  _globals['_READRESPONSE']._serialized_end=529
-  _globals['_STANDING']._serialized_start=531
-  _globals['_STANDING']._serialized_end=648
-  _globals['_SETTLEREQUEST']._serialized_start=650
-  _globals['_SETTLEREQUEST']._serialized_end=682
-  _globals['_SETTLERESPONSE']._serialized_start=684
-  _globals['_SETTLERESPONSE']._serialized_end=743
-  _globals['_ABSENCEREQUEST']._serialized_start=745
-  _globals['_ABSENCEREQUEST']._serialized_end=788
-  _globals['_ABSENCERESPONSE']._serialized_start=790
-  _globals['_ABSENCERESPONSE']._serialized_end=822
-  _globals['_LEDGERSTATUSREQUEST']._serialized_start=824
-  _globals['_LEDGERSTATUSREQUEST']._serialized_end=845
-  _globals['_LEDGERSTATUS']._serialized_start=848
-  _globals['_LEDGERSTATUS']._serialized_end=1047
-  _globals['_SIGNED']._serialized_start=1049
-  _globals['_SIGNED']._serialized_end=1135
-  _globals['_EXCERPT']._serialized_start=1137
-  _globals['_EXCERPT']._serialized_end=1190
-  _globals['_WANTED']._serialized_start=1192
-  _globals['_WANTED']._serialized_end=1252
-  _globals['_WITNESSREQUEST']._serialized_start=1255
-  _globals['_WITNESSREQUEST']._serialized_end=1459
-  _globals['_WITNESSRESPONSE']._serialized_start=1462
-  _globals['_WITNESSRESPONSE']._serialized_end=1685
-  _globals['_LEDGER']._serialized_start=1688
-  _globals['_LEDGER']._serialized_end=2366
+  _globals['_POSTREQUEST']._serialized_end=145
+  _globals['_POSTRESPONSE']._serialized_start=148
+  _globals['_POSTRESPONSE']._serialized_end=290
+  _globals['_FORCEREQUEST']._serialized_start=292
+  _globals['_FORCEREQUEST']._serialized_end=327
+  _globals['_FORCERESPONSE']._serialized_start=329
+  _globals['_FORCERESPONSE']._serialized_end=402
+  _globals['_ROUNDSREQUEST']._serialized_start=404
+  _globals['_ROUNDSREQUEST']._serialized_end=439
+  _globals['_ROUNDSRESPONSE']._serialized_start=441
+  _globals['_ROUNDSRESPONSE']._serialized_end=472
+  _globals['_READREQUEST']._serialized_start=474
+  _globals['_READREQUEST']._serialized_end=523
+  _globals['_READRESPONSE']._serialized_start=525
+  _globals['_READRESPONSE']._serialized_end=554
+  _globals['_STANDING']._serialized_start=556
+  _globals['_STANDING']._serialized_end=673
+  _globals['_SETTLEREQUEST']._serialized_start=675
+  _globals['_SETTLEREQUEST']._serialized_end=707
+  _globals['_SETTLERESPONSE']._serialized_start=709
+  _globals['_SETTLERESPONSE']._serialized_end=768
+  _globals['_ABSENCEREQUEST']._serialized_start=770
+  _globals['_ABSENCEREQUEST']._serialized_end=813
+  _globals['_ABSENCERESPONSE']._serialized_start=815
+  _globals['_ABSENCERESPONSE']._serialized_end=847
+  _globals['_LEDGERSTATUSREQUEST']._serialized_start=849
+  _globals['_LEDGERSTATUSREQUEST']._serialized_end=870
+  _globals['_LEDGERSTATUS']._serialized_start=873
+  _globals['_LEDGERSTATUS']._serialized_end=1072
+  _globals['_SIGNED']._serialized_start=1074
+  _globals['_SIGNED']._serialized_end=1160
+  _globals['_EXCERPT']._serialized_start=1162
+  _globals['_EXCERPT']._serialized_end=1215
+  _globals['_WANTED']._serialized_start=1217
+  _globals['_WANTED']._serialized_end=1277
+  _globals['_WITNESSREQUEST']._serialized_start=1280
+  _globals['_WITNESSREQUEST']._serialized_end=1484
+  _globals['_WITNESSRESPONSE']._serialized_start=1487
+  _globals['_WITNESSRESPONSE']._serialized_end=1710
+  _globals['_LEDGER']._serialized_start=1713
+  _globals['_LEDGER']._serialized_end=2391
 # @@protoc_insertion_point(module_scope)

@@ -8,12 +8,14 @@ from typing import ClassVar as _ClassVar, Optional as _Optional, Union as _Union
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class PostRequest(_message.Message):
-    __slots__ = ("batches", "newest_height")
+    __slots__ = ("batches", "newest_height", "declined_height")
     BATCHES_FIELD_NUMBER: _ClassVar[int]
     NEWEST_HEIGHT_FIELD_NUMBER: _ClassVar[int]
+    DECLINED_HEIGHT_FIELD_NUMBER: _ClassVar[int]
     batches: _containers.RepeatedScalarFieldContainer[bytes]
     newest_height: int
-    def __init__(self, batches: _Optional[_Iterable[bytes]] = ..., newest_height: _Optional[int] = ...) -> None: ...
+    declined_height: int
+    def __init__(self, batches: _Optional[_Iterable[bytes]] = ..., newest_height: _Optional[int] = ..., declined_height: _Optional[int] = ...) -> None: ...
 
 class PostResponse(_message.Message):
     __slots__ = ("status", "repeats", "catching_up", "assigned_from", "assigned_count")

@@ -1,0 +1,103 @@
+use larkspur_proof::fixtures::Fixture;
+use tokio::time::sleep;
+
+use super::*;
+
+/// What a peer does with every request.
+#[derive(Clone, Copy)]
+enum Conduct {
+    Serves,
+    Lacks,
+    Forges,
+    IsSilent,
+}
+
+struct Ledger(Vec<Batch>);
+
+impl Batches for Ledger {
+    fn read(&self, from: Height, count: u32) -> Run {
+        stream::iter(self.0.clone()).skip(from.0 as usize - 1).take(count as usize).map(Ok).boxed()
+    }
+}
+
+fn log(fixture: &Fixture) -> Vec<Batch> {
+    let mut log = fixture.log();
+    Vec::from_iter((1..=3).map(|it| log.append(it, vec![fixture.transaction(it, 9)])))
+}
+
+fn links(peers: usize) -> Arc<LinkRequests> {
+    let queues = Vec::from_iter((0..peers).map(|_| Arc::new(Queue::new(1 << 20))));
+    queues.iter().for_each(|queue| queue.reset(true));
+    LinkRequests::new(queues).into()
+}
+
+fn from(peer: u8, message: Message) -> Event {
+    Event::Message(MemberId(peer), message)
+}
+
+/// Reads batch 2, and says whether that brought the true one.
+async fn finds(peers: &[Conduct], is_settled: bool) -> bool {
+    let (fixture, links, holders) = (Fixture::new(4), links(peers.len()), Holders::default());
+    let log = log(&fixture);
+    let others = Arc::new(Ledger(if is_settled { log.clone() } else { Vec::new() }));
+    holders.enter(Epoch {
+        known: Arc::new(fixture.committee.into()),
+        links: links.clone(),
+        others,
+    });
+    let mut forged = log[1].clone();
+    Arc::make_mut(&mut forged.certified).certificate = log[0].certified.certificate;
+    let answer = async {
+        loop {
+            sleep(Duration::from_millis(50)).await;
+            let asked = Vec::from_iter(links.open.lock().iter().map(|it| it.peer));
+            for peer in asked {
+                let message = match peers[peer.index()] {
+                    Conduct::Serves => Message::Batch(log[1].clone()),
+                    Conduct::Lacks => Message::Lacking(Height(2)),
+                    Conduct::Forges => Message::Batch(forged.clone()),
+                    Conduct::IsSilent => continue,
+                };
+                assert!(links.intercept(from(peer.0, message)).is_none());
+            }
+        }
+    };
+    let mut run = holders.read(Height(2), 1);
+    tokio::select! {
+        first = run.next() => first.and_then(Result::ok).as_ref() == Some(&log[1]),
+        never = answer => never,
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_peer_of_thirty_or_the_ledger_is_enough() {
+    let useless = [[Conduct::Lacks; 10], [Conduct::Forges; 10], [Conduct::IsSilent; 10]].concat();
+    assert!(finds(&[&useless[1..], &[Conduct::Serves]].concat(), false).await);
+    assert!(finds(&useless, true).await);
+    assert!(finds(&[], true).await);
+    assert!(!finds(&useless[..20], false).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_run_ends_where_its_peer_says_even_if_that_overtakes_the_batches() {
+    let (links, log) = (links(2), log(&Fixture::new(4)));
+    let run = Peer(links.clone(), MemberId(1)).read(Height(1), 3);
+    let batch = |nth: usize| Message::Batch(log[nth].clone());
+    assert!(links.intercept(from(0, batch(0))).is_some(), "another peer's is for the replica");
+    assert!(links.intercept(from(1, batch(1))).is_some(), "so is one that is out of order");
+    for message in [Message::Lacking(Height(3)), batch(0), batch(1)] {
+        assert!(links.intercept(from(1, message)).is_none());
+    }
+    assert_eq!(run.try_collect::<Vec<_>>().await.unwrap(), log[..2]);
+    assert!(links.intercept(from(1, batch(2))).is_some(), "a request pays for each height once");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_request_that_was_dropped_does_not_take_the_answer_to_the_next() {
+    let (links, log) = (links(1), log(&Fixture::new(4)));
+    let ask = || Peer(links.clone(), MemberId(0)).read(Height(1), 1);
+    drop(ask());
+    let run = ask();
+    assert!(links.intercept(from(0, Message::Batch(log[0].clone()))).is_none());
+    assert_eq!(run.try_collect::<Vec<_>>().await.unwrap(), log[..1]);
+}
