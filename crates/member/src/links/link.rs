@@ -2,7 +2,6 @@
 
 use std::{
     io,
-    os::fd::AsFd,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -81,10 +80,7 @@ impl Link {
         let [of_control, of_payload] = unfinished;
         // Only now, as the port cannot tell the two connections apart before their greetings.
         self.vitals.lock().switch =
-            match payload.1.get_ref().0.socket().as_fd().try_clone_to_owned() {
-                Ok(socket) => Switch::start(self.payload_congestion_control, socket),
-                Err(error) => return error.into(),
-            };
+            Switch::start(self.payload_congestion_control, payload.1.get_ref().0.socket());
         let Err(broken) = tokio::select! {
             biased;
             ended = self.run_channel(Channel::Control, control, of_control) => ended,

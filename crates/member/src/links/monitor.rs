@@ -65,8 +65,7 @@ impl Monitor {
             let interval = PROBE_INTERVALS[usize::from(is_limiting || vitals.is_behind(now))];
             let probe = vitals.begin_probe(now, interval).then_some(Signal::Probe);
             read_count.into_iter().chain(probe).for_each(|it| queue.signal(Channel::Control, it));
-            let is_overtaken = vitals.take_overtaken();
-            if let Some(to) = vitals.switch.as_mut().and_then(|it| it.tick(is_overtaken, now)) {
+            if let Some(to) = vitals.switch.as_mut().and_then(|it| it.tick(now)) {
                 tracing::info!(%peer, ?to, "a link has changed its congestion control");
             }
             let patience = vitals.least_trip().unwrap_or_default() + READ_COUNT_TICKS * TICK;
@@ -126,24 +125,6 @@ mod tests {
             [(); 3].map(|()| vitals.tick(Instant::now(), 0)),
             [None, Some(Signal::read_count(2)), None]
         );
-    }
-
-    #[test]
-    fn payloads_are_overtaken_only_if_a_later_probe_is_prompt_and_they_are_not() {
-        let is_overtaken = |echo_ms, read_count| {
-            let (mut vitals, began) = (Vitals::default(), Instant::now());
-            let at = |ms| began + Duration::from_millis(ms);
-            vitals.on_sent(6);
-            vitals.tick(began, 4);
-            vitals.on_sent(9);
-            vitals.on_read_count(read_count);
-            for (left_ms, trip_ms) in [(0, 40), (100, echo_ms)] {
-                assert!(!vitals.take_overtaken() && vitals.begin_probe(at(left_ms), TRIP));
-                vitals.on_echo(at(left_ms + trip_ms));
-            }
-            vitals.take_overtaken()
-        };
-        assert!(is_overtaken(45, 9) && !is_overtaken(45, 10) && !is_overtaken(140, 9));
     }
 
     /// Whether the budget's rate falls once round trips to the three peers have grown by so much.

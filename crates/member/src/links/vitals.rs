@@ -12,10 +12,8 @@ use super::{
 /// The least round trip is that of this many probes, or of up to twice as many. So a route that has
 /// grown longer stops looking like a queue: within 10 s while that matters, as probes are then frequent.
 const PROBES_PER_SPAN: u32 = 50;
-/// TCP recovers from one lost packet within a round trip, which on a continent is less than this.
-const HEAD_START: Duration = Duration::from_millis(100);
-/// An echo that is no later than this has met no queue that could explain such a delay.
-const PROMPT_ECHO: Duration = Duration::from_millis(30);
+/// Payloads that stay unread for longer than a continent's round trip have met a queue.
+const BEHIND_AFTER: Duration = Duration::from_millis(100);
 
 pub struct Vitals {
     pub switch: Option<Switch>,
@@ -33,7 +31,6 @@ pub struct Vitals {
     has_reported: bool,
     /// When the last probe left, and whether it has been answered.
     probe: Option<(Instant, bool)>,
-    is_overtaken: bool,
     probes: u32,
     /// The last two round trips, and the least in each of the last two spans. The newer is first.
     trips: [Duration; 2],
@@ -52,7 +49,6 @@ impl Default for Vitals {
             reported: 0,
             has_reported: false,
             probe: None,
-            is_overtaken: false,
             probes: 0,
             trips: [Duration::ZERO; 2],
             least_trips: [Duration::MAX; 2],
@@ -100,13 +96,7 @@ impl Vitals {
 
     /// Whether a piece has been unread for so long that a probe could show why.
     pub fn is_behind(&self, now: Instant) -> bool {
-        self.timed.is_some_and(|(_, since)| now >= since + HEAD_START)
-    }
-
-    /// Whether, since the last call, a probe that left well after a piece has arrived promptly and before
-    /// it. A busy peer or a full link would have delayed the probe too, so TCP is holding back.
-    pub fn take_overtaken(&mut self) -> bool {
-        std::mem::take(&mut self.is_overtaken)
+        self.timed.is_some_and(|(_, since)| now >= since + BEHIND_AFTER)
     }
 
     /// Whether a probe is due, which then counts as sent. Only one is under way at a time.
@@ -121,14 +111,11 @@ impl Vitals {
     pub fn on_echo(&mut self, now: Instant) {
         let Some((at, is_answered @ false)) = &mut self.probe else { return };
         (*is_answered, self.trips) = (true, [now - *at, self.trips[0]]);
-        let left = *at;
         self.probes = (self.probes + 1) % PROBES_PER_SPAN;
         if self.probes == 0 {
             self.least_trips = [Duration::MAX, self.least_trips[0]];
         }
         self.least_trips[0] = self.least_trips[0].min(self.trips[0]);
-        let is_prompt = self.least_trip().is_some_and(|least| self.trips[0] < least + PROMPT_ECHO);
-        self.is_overtaken |= is_prompt && self.is_behind(left);
     }
 
     /// The round trip without queues, once it has been measured.
