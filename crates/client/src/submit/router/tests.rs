@@ -50,6 +50,21 @@ fn members_that_confirm_slowly_are_avoided_and_then_tried_again() {
     assert_eq!(model.copies(), 1.0);
 }
 
+#[test]
+fn a_heavy_client_leaves_members_that_take_twice_as_long_and_returns_when_they_recover() {
+    let mut model = Model::new();
+    (model.consensus_ms, model.slower) = (250, (vec![0, 4, 1], 2));
+    model.run(7_000, 6 * PER_MS);
+    model.finish();
+    report("heavy, with slow members", &model, 2_000);
+    assert!(model.wait_ms(2_000, 0.99) < 300);
+    model.slower.0.clear();
+    model.run(10_000, 1);
+    let before = model.sent;
+    model.run(1_000, 6 * PER_MS);
+    assert!(model.sent[0] - before[0] > (model.sent[8] - before[8]) * 9 / 10, "{:?}", model.sent);
+}
+
 /// Fails the worst ten members under load, and gives the 5 s window that holds the damage.
 fn lose_ten(conduct: Conduct, stall_ms: u64) -> (Model, u64) {
     let mut model = Model::new();
