@@ -75,18 +75,48 @@ mod tests {
     use std::{
         io::{Read, Write},
         net::TcpListener,
+        time::Duration,
     };
+
+    use socket2::{SockFilter, SockRef};
 
     use super::*;
 
-    #[test]
-    fn each_end_of_a_connection_has_its_own_totals() {
+    fn connection() -> (TcpStream, TcpStream) {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-        let mut near = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
-        let (mut far, _) = listener.accept().unwrap();
-        near.write_all(&[7; 1_000]).unwrap();
-        far.read_exact(&mut [0; 1_000]).unwrap();
-        assert_eq!(totals(&near).unwrap(), Totals { sent_bytes: 1_000, lost_packets: 0 });
-        assert_eq!(totals(&far).unwrap(), Totals::default());
+        let near = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        (near, listener.accept().unwrap().0)
+    }
+
+    /// Reads a byte at `far`, and answers it, so that `near` has the acknowledgement.
+    fn answer(near: &mut TcpStream, far: &mut TcpStream) {
+        far.read_exact(&mut [0]).unwrap();
+        far.write_all(&[0; 5]).unwrap();
+        near.read_exact(&mut [0; 5]).unwrap();
+    }
+
+    #[test]
+    fn a_clean_connection_loses_nothing() {
+        let (mut near, mut far) = connection();
+        assert_eq!(totals(&near).unwrap(), Totals::default());
+        near.write_all(&[7]).unwrap();
+        answer(&mut near, &mut far);
+        let Totals { sent_bytes, lost_packets } = totals(&near).unwrap();
+        assert!(sent_bytes > 0 && lost_packets == 0);
+    }
+
+    #[test]
+    fn a_dropped_packet_counts_at_its_sender_alone() {
+        let (mut near, mut far) = connection();
+        // A filter of one instruction, `ret #0`, keeps no packet.
+        SockRef::from(&far).attach_filter(&[SockFilter::new(0x06, 0, 0, 0)]).unwrap();
+        near.write_all(&[7]).unwrap();
+        far.set_read_timeout(Some(Duration::from_millis(300))).unwrap();
+        far.read_exact(&mut [0]).unwrap_err();
+        far.set_read_timeout(None).unwrap();
+        SockRef::from(&far).detach_filter().unwrap();
+        answer(&mut near, &mut far);
+        assert!(totals(&near).unwrap().lost_packets > 0);
+        assert_eq!(totals(&far).unwrap().lost_packets, 0);
     }
 }
