@@ -788,3 +788,38 @@ fn a_key_file_with_a_byte_order_mark_is_the_same_key() {
     let signed = Transaction::from_bytes(fs::read(shop.dir.path().join("signed")).unwrap());
     assert_eq!(json!(signed.unwrap().sender()), sender);
 }
+
+/// A failed sync of the directory leaves what a kill just before it does: a file whose name may be lost.
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+#[test]
+fn nothing_relies_on_a_file_whose_name_an_earlier_run_left_unsynced() {
+    const SHIM: &str = "#include <errno.h>
+        #include <sys/stat.h>
+        int fsync(int file) {
+            struct stat found;
+            fstat(file, &found);
+            errno = EIO;
+            return S_ISDIR(found.st_mode) ? -1 : 0;
+        }";
+    let (shop, built) = (Shop::new(), tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap());
+    fs::write(built.path().join("shim.c"), SHIM).unwrap();
+    let mut cc = Command::new("cc");
+    cc.args(["-shared", "-fPIC", "-o", "shim.so", "shim.c"]).current_dir(&built);
+    assert!(cc.status().unwrap().success());
+    assert_eq!(shop.run("sender-key me.key").0, 0);
+    assert_eq!(shop.run("submit pay --sign-only --out a.lktx").0, 0);
+    let order = "order pay --key me.key --name 17 --deadline-ms 1800000000000 --out 17.lkor";
+    for (arguments, says) in [
+        (order, "cannot write 17.lkor"),
+        (order, "cannot sync 17.lkor"),
+        ("pay --key me.key --timeout 1 17.lkor", "cannot sync 17.lkor"),
+        ("submit --timeout 1 --again a.lktx", "cannot sync a.lktx"),
+        ("force --again a.lktx", "cannot sync a.lktx"),
+    ] {
+        let mut command = shop.command(arguments);
+        let output = command.env("LD_PRELOAD", built.path().join("shim.so")).output().unwrap();
+        let said = String::from_utf8_lossy(&output.stderr);
+        assert!(output.status.code() == Some(1) && said.contains(says), "{arguments}: {said}");
+    }
+    assert_eq!(shop.run(order).0, 0);
+}

@@ -80,6 +80,7 @@ pub fn run(args: Args, output: Output) -> Result {
                 return Err(anyhow!("{file} exists, and is not this order"))
                     .advise(format!("if it is this debt's, pay that one: `larkspur pay {file}`"));
             }
+            user::sync(&out)?;
         }
         written => written.with_context(|| format!("cannot write {file}"))?,
     }

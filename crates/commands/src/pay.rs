@@ -8,6 +8,7 @@ use anyhow::{Context, anyhow};
 use futures::{StreamExt, stream};
 use larkspur_client::{Options, Order, Paid, Payment, Token, Wallet, WalletError};
 use larkspur_proof::{Error, codec::Codec};
+use rayon::prelude::*;
 use serde_json::json;
 
 use crate::{
@@ -67,6 +68,9 @@ pub async fn run(args: Args, output: Output) -> Result {
         let advice = "nothing was sent. Find the saved order: a new one would be another payment";
         let why = || format!("{} is not an order for this key", file.display());
         orders.push((order.with_context(why).advise(advice)?, file));
+    }
+    if !args.outcome {
+        orders.par_iter().try_for_each(|(_, file)| user::sync(file))?;
     }
     let must_force = !args.outcome && (args.force || orders.iter().any(|it| it.0.is_ledger_only));
     let node = match args.committee.node.open(&pinned)? {

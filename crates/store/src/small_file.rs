@@ -86,6 +86,19 @@ pub fn write(path: &Path, bytes: &[u8], how: Writing) -> io::Result<()> {
     if how.syncs { crate::durable::sync_name(&path) } else { Ok(()) }
 }
 
+/// Makes a file that is already there survive a power loss, with its name. Call it before relying on a
+/// file that another run wrote, as that may have been killed before its own sync.
+pub fn sync(path: &Path) -> io::Result<()> {
+    // Such as /dev/stdin, which has no name to lose.
+    let Some(path) = fs::canonicalize(path).ok().filter(|it| it.is_file()) else { return Ok(()) };
+    match File::open(&path)?.sync_all().and_then(|()| crate::durable::sync_name(&path)) {
+        // A read-only file system has nothing to sync.
+        Err(error) if error.kind() == io::ErrorKind::InvalidInput => Ok(()),
+        Err(error) if error.kind() == io::ErrorKind::ReadOnlyFilesystem => Ok(()),
+        synced => synced,
+    }
+}
+
 fn unless_utf16(text: Vec<u8>) -> io::Result<Vec<u8>> {
     if let [0xff, 0xfe, ..] | [0xfe, 0xff, ..] = text[..] {
         let message = "it begins with the byte order mark of UTF-16: save it as UTF-8";

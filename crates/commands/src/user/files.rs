@@ -111,6 +111,12 @@ pub fn read(path: &Path) -> Result<Vec<u8>> {
         .advise("check that the path names a file that you can read")
 }
 
+/// Call it before sending anything that only this file could send again, or ask about.
+pub fn sync(path: &Path) -> Result {
+    (small_file::sync(path).with_context(|| format!("cannot sync {}", path.display())))
+        .advise("nothing was sent. Copy the file to a working disk, and use that copy")
+}
+
 /// The files that are named, and those with one of these extensions in the directories that are.
 pub fn list(paths: Vec<PathBuf>, extensions: &[&str]) -> Result<Vec<PathBuf>> {
     let (directories, mut files): (Vec<_>, Vec<_>) = paths.into_iter().partition(|it| it.is_dir());

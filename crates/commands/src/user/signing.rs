@@ -114,6 +114,7 @@ impl TransactionArgs {
         self.check_lifetime(client).await?;
         let transaction = self.transaction(client, via, output).await?;
         if let Some(path) = self.again.clone() {
+            super::sync(&path)?;
             let promise = Promise::in_file(&path, client).await;
             return Ok(Saved { transaction, path, is_ours: false, promise });
         }
