@@ -29,6 +29,7 @@ services:
         test -e net/committee.json && exit
         larkspur init --dir net --hosts 'member-{m}' --ledger-host ledger --base-port 7000 \
           --set link_threads=2 --set limits.io_threads=1 --set limits.checker_threads=1
+        larkspur archive mark archive
         # Prometheus is in another container.
         sed -i '/^admin_listen/ s/127[.]0[.]0[.]1/0.0.0.0/' net/member-*/member.toml
 

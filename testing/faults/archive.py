@@ -4,6 +4,7 @@
 # mypy: allow-untyped-calls
 
 import shutil
+import subprocess
 import threading
 import time
 from collections.abc import Iterator
@@ -30,6 +31,7 @@ class Archive:
     def start(self) -> None:
         self.disk.format()
         self.disk.data.mkdir()
+        subprocess.run([self.cluster.args.larkspur, "archive", "mark", self.path], check=True, stdout=subprocess.DEVNULL)
         self.disk.sync()
         threading.Thread(target=self._watch, daemon=True).start()
 

@@ -11,7 +11,7 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-use crate::{Archive, Archives, Chunk, pruning::SECOND_LOOK, read::CHUNKS_AHEAD};
+use crate::{Archive, Archives, Chunk, pruning::Depth, read::CHUNKS_AHEAD};
 
 /// How many chunks are checked at once, without their data.
 const CHECKS_AT_ONCE: usize = 32;
@@ -21,6 +21,8 @@ const STAND_IN_ARCHIVE_TIMEOUT: Duration = Duration::from_secs(3);
 const MEMBER_TIMEOUT: Duration = Duration::from_secs(2);
 /// Between two looks for a chunk that a leaver waits for.
 const PAUSE: Duration = Duration::from_secs(1);
+/// A store may show a chunk for a moment and then lose it. So a leaver must find it twice, this far apart.
+const SECOND_LOOK: Duration = Duration::from_secs(1);
 /// A node that waits says why, this often.
 const WARNING_INTERVAL: Duration = Duration::from_secs(60);
 
@@ -183,8 +185,9 @@ impl Custody {
         for archive in self.archives.all.iter() {
             headers.push(archive.verified_header(Chunk::of(from).last()));
         }
+        let depth = Depth { reads_whole, is_pruning: false };
         match headers.filter_map(ready).next().await {
-            Some(last) => self.archives.have(self.copies, (from, &last), reads_whole).await,
+            Some(last) => self.archives.have(self.copies, (from, &last), depth).await,
             None => false,
         }
     }

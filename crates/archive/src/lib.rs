@@ -10,17 +10,18 @@ mod custody;
 mod error;
 #[cfg(feature = "fixtures")]
 pub mod fixtures;
-mod identity;
 mod layout;
 mod location;
-mod note;
 mod presence;
 mod pruning;
 mod read;
 mod verify;
 mod write;
 
-use std::sync::{Arc, atomic::AtomicU64};
+use std::{
+    path::Path,
+    sync::{Arc, atomic::AtomicU64},
+};
 
 use larkspur_proof::{CertifiedHeader, Committee, Committees, NetworkId};
 use object_store::ObjectStore;
@@ -31,7 +32,8 @@ pub use custody::Custody;
 pub use error::{Error, Fault};
 pub use layout::{Chunk, Head, Object, SettlingRound};
 pub use location::{Access, Location, LocationError};
-pub use pruning::{PruningGate, Retention, Unneeded};
+pub use presence::mark;
+pub use pruning::{Checks, Keeper, PruningGate, Retention, Unneeded};
 pub use verify::Report;
 pub use write::EncodedChunk;
 
@@ -44,18 +46,35 @@ pub struct Archive {
     /// Those, and the committees that the closing proofs read so far hand over to.
     committees: Arc<RwLock<Committees>>,
     repairs: Arc<AtomicU64>,
-    identity: Option<Arc<identity::Identity>>,
+    /// Present if it is a directory, which only an operator can mark (X15).
+    directory: Option<Arc<Path>>,
     /// Other archives, whose `headers/` let it give batches where it has lost its own.
     others: Arc<[Archive]>,
 }
 
 impl Archive {
-    /// The archive that is in `store`. This makes no request.
+    /// The archive that is in `store`, which counts as a bucket. This makes no request.
     pub fn new(store: Arc<dyn ObjectStore>, committees: impl Into<Committees>) -> Self {
         let given = committees.into();
         let committees = Arc::new(RwLock::new(given.clone()));
-        let (repairs, identity, others) = Default::default();
-        Self { store, given: Arc::new(given), committees, repairs, identity, others }
+        let (repairs, directory, others) = Default::default();
+        Self { store, given: Arc::new(given), committees, repairs, directory, others }
+    }
+
+    /// The archive at `location`, which it [opens](Location::open).
+    pub fn open(
+        location: &Location,
+        access: Access,
+        committees: impl Into<Committees>,
+        variable: impl Fn(&str) -> Option<String>,
+    ) -> Result<Self, LocationError> {
+        let archive = Self::new(location.open(access, variable)?, committees);
+        Ok(Self { directory: location.directory().map(Arc::from), ..archive })
+    }
+
+    /// Its directory, if it was opened as one.
+    pub fn directory(&self) -> Option<&Path> {
+        self.directory.as_deref()
     }
 
     /// Each of `archives`, such that [`Self::batches`] takes the headers that it has lost from the rest.

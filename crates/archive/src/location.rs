@@ -15,6 +15,7 @@ use object_store::{
 };
 use url::Url;
 
+pub(crate) use self::directory::create_durably;
 use self::guarded::Guarded;
 
 /// Above the longest that [`Guarded`] allows, which goes by a request's size.

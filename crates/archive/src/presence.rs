@@ -1,16 +1,33 @@
-//! Telling an archive that lacks an object from the empty place where one should be mounted (X14).
+//! Telling an archive from the place where its volume should be mounted (X14, X15).
 
+use std::{io, path::Path};
+
+use larkspur_store::small_file::{self, Writing};
 use object_store::ObjectStoreExt;
 
-use crate::{Archive, Chunk, Error, Fault, Object, error::About};
+use crate::{Archive, Chunk, Error, Fault, Object, error::About, location::create_durably};
+
+/// Records an operator's word that this directory is the archive, and no mount point without its volume.
+/// It makes the directory if that is missing, and keeps a mark that is already there.
+pub fn mark(directory: &Path) -> io::Result<()> {
+    create_durably(&std::path::absolute(directory)?)?;
+    let marker = directory.join(Archive::MARKER);
+    match small_file::write(&marker, b"", Writing::NEW) {
+        Err(error) if error.kind() == io::ErrorKind::AlreadyExists => small_file::sync(&marker),
+        written => written,
+    }
+}
 
 impl Archive {
-    /// The name of the object that a writer makes before any other.
+    /// The name of the object that marks it. Its contents do not matter.
     pub const MARKER: &str = "mounted";
 
-    /// Whether a writer has been here. Release 0.2.0 made no marker.
+    /// Whether an operator has marked this directory, or a writer has been in this bucket.
     pub async fn is_present(&self) -> Result<bool, Error> {
-        if self.has(Object::Head).await? || self.has(Object::Headers(Chunk(0))).await? {
+        // Release 0.2.0 made no marker.
+        if self.directory.is_none()
+            && (self.has(Object::Head).await? || self.has(Object::Headers(Chunk(0))).await?)
+        {
             return Ok(true);
         }
         match self.store.head(&Self::MARKER.into()).await.about(Object::Head) {
@@ -19,13 +36,25 @@ impl Archive {
         }
     }
 
-    /// Makes it [present](Self::is_present). The marker is not empty, which would be the operator's word
-    /// (X15), as a directory's volume may have been unmounted just now.
-    pub async fn mark_present(&self) -> Result<(), Error> {
-        if !self.is_present().await? {
+    /// A writer's first step. It makes a bucket [present](Self::is_present), and leaves a directory alone.
+    pub async fn mark_bucket(&self) -> Result<(), Error> {
+        if self.directory.is_none() && !self.is_present().await? {
             self.store.put(&Self::MARKER.into(), "present\n".into()).await.about(Object::Head)?;
         }
         Ok(())
+    }
+
+    /// Fails for a directory that is not marked, as a volume may yet hide all that it has.
+    pub async fn require_mark(&self) -> Result<(), Error> {
+        match self.directory().map(Path::display) {
+            Some(path) if !self.is_present().await? => Err(absent(
+                Object::Head,
+                format!(
+                    "it is not marked. Mount its volume, or run `larkspur archive mark {path}`"
+                ),
+            )),
+            _ => Ok(()),
+        }
     }
 
     /// `error`, except that an archive which is not present lacks nothing: it cannot be reached.
@@ -35,13 +64,16 @@ impl Archive {
         let lacks = async { Ok(self.is_present().await? && !self.has(error.object).await?) };
         match lacks.await {
             Ok(true) => error,
-            Ok(false) => {
-                let source =
-                    "its volume was not mounted, or its writer had yet to write that".into();
-                let absent = object_store::Error::Generic { store: "archive", source };
-                Fault::Unavailable(absent.into()).of(error.object)
-            }
+            Ok(false) => absent(
+                error.object,
+                "its volume was not mounted or marked, or its writer had yet to write that".into(),
+            ),
             Err(outage) => outage,
         }
     }
+}
+
+fn absent(object: Object, why: String) -> Error {
+    let error = object_store::Error::Generic { store: "archive", source: why.into() };
+    Fault::Unavailable(error.into()).of(object)
 }

@@ -1,32 +1,33 @@
-//! When a node may prune: what it no longer needs, once its archives have that (X4, X10).
+//! When a node may prune: what it no longer needs, once that is proved to be kept elsewhere (X4, X10).
 
-use std::{
-    collections::BTreeSet, convert::Infallible, path::Path, pin::pin, sync::Arc, time::Duration,
-};
+use std::{convert::Infallible, ops::RangeInclusive, pin::pin, time::Duration};
 
-use futures::{FutureExt, StreamExt, future::ready, stream, stream::FuturesUnordered};
+use futures::{StreamExt, future::ready, stream, stream::FuturesUnordered};
+use larkspur_chain::Kept;
 use larkspur_proof::{Committees, Header, Height};
+use larkspur_store::{Proof, Reader};
 use tokio::{
-    sync::{Semaphore, watch},
+    sync::watch,
     time::{Instant, sleep},
 };
 
 use crate::{
-    Archive, Archives, Chunk, Error, Fault, Object,
+    Archive, Archives, Chunk, Error, Object,
     archives::require_digest,
     layout::{self, Row},
-    note::Note,
     read::CHUNKS_AHEAD,
 };
 
+/// Between two looks for files that are due.
+const PERIOD: Duration = Duration::from_millis(100);
 /// After a chunk has not been found, the pause doubles from the first of these to the second.
 const PAUSES: [Duration; 2] = [Duration::from_millis(250), Duration::from_secs(15)];
-/// A store may show a chunk for a moment and then lose it. So it must be found twice, this far apart.
-pub(crate) const SECOND_LOOK: Duration = Duration::from_secs(1);
-/// How many chunks may wait for their second look. In each [`SECOND_LOOK`], no more are confirmed.
-const CHUNKS_BETWEEN_LOOKS: usize = 64;
+/// One proof takes files until they have this many batches. So it is fresh, and keeps several checks busy.
+const BATCHES_A_PROOF: u64 = 16 * Chunk::LEN;
+/// The longest rest after one chunk, as the proof ages meanwhile.
+const MAX_REST: Duration = Duration::from_secs(4);
 
-/// The batches that a node has no more use for: those that meet all of these.
+/// The batches that a node has no more use for: those that meet the first three conditions.
 #[derive(Clone, Copy, Default)]
 pub struct Unneeded {
     /// They are at or below this height.
@@ -35,175 +36,198 @@ pub struct Unneeded {
     pub before_log_time_ms: u64,
     /// Their ids expire before this.
     pub before_expiry_ms: u64,
+    /// Who must have them before they go.
+    pub keeper: Keeper,
+    /// Whether the node needs the room, so that the checks are not paced.
+    pub is_urgent: bool,
 }
 
-/// Passes on what is unneeded to a store, as far as that is confirmed to be archived.
+/// Who keeps the batches that a node prunes (X13).
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub enum Keeper {
+    /// The node's archives, which are checked for each file.
+    #[default]
+    Archives,
+    /// For a node that has none to prune by: whoever [`crate::Custody`] has found to keep this much.
+    Others(Kept),
+    /// The stand-in, for a member whose disk is filling, whatever its archives lack (journal 1461).
+    StandInAlone,
+}
+
+/// How a node checks its archives.
+pub struct Checks<'a, H, W> {
+    /// They may be none, if no [`Keeper`] will name them.
+    pub archives: &'a Archives,
+    /// How many of them must have a chunk.
+    pub copies: usize,
+    /// Gives the node's own header at a height. Until it does, that chunk is not checked.
+    pub own_header: H,
+    /// Whether the node verifies a chunk's data and certificates too.
+    pub reads_whole: W,
+}
+
+/// The only way by which a node's log files are deleted.
 pub struct PruningGate {
-    prune: Box<dyn Fn(Unneeded) + Send + Sync>,
-    state: watch::Sender<State>,
-    /// The last height that is confirmed, for the next start.
-    note: Note,
-}
-
-#[derive(Default)]
-struct State {
-    unneeded: Unneeded,
-    /// The last height that is confirmed, and a log time that only batches up to it are before.
-    confirmed: Height,
-    confirmed_before_ms: u64,
-    /// The last height of each chunk that too few archives have. Only a few are looked for at once.
-    missed: BTreeSet<Height>,
+    stores: Vec<Reader>,
+    unneeded: watch::Sender<Unneeded>,
+    awaited: watch::Sender<Option<Chunk>>,
 }
 
 impl PruningGate {
-    /// A log file goes only with its last chunk. So after a chunk was missed for this long, the node looks
-    /// again for all that it still keeps. A chunk that is due before it is written is missed for less.
-    pub const LONG_MISS: Duration = Duration::from_secs(10);
-
-    /// Without an archive, it passes everything on at once. `prune` must not block.
-    pub fn new(has_archive: bool, prune: impl Fn(Unneeded) + Send + Sync + 'static) -> Self {
-        let confirmed_before_ms = if has_archive { 0 } else { u64::MAX };
-        let state = watch::Sender::new(State { confirmed_before_ms, ..State::default() });
-        Self { prune: Box::new(prune), state, note: Note::default() }
+    /// All of `stores` must hold the same log.
+    pub fn new(stores: impl IntoIterator<Item = Reader>) -> Self {
+        let (unneeded, awaited) = Default::default();
+        Self { stores: Vec::from_iter(stores), unneeded, awaited }
     }
 
-    /// Has [`Self::run`] note in this directory how far it has got.
-    #[must_use]
-    pub fn remembered_in(self, dir: &Path) -> Self {
-        Self { note: Note(vec![dir.join("archived-height")]), ..self }
-    }
-
-    /// Takes the place of what was released before.
+    /// Takes the place of what was released before. Does not block.
     pub fn release(&self, unneeded: Unneeded) {
-        self.update(|state| state.unneeded = unneeded);
+        self.unneeded.send_modify(|old| {
+            let Unneeded { settled, before_log_time_ms, before_expiry_ms, .. } = unneeded;
+            for store in &self.stores {
+                store.release(settled, before_log_time_ms, before_expiry_ms);
+            }
+            *old = unneeded;
+        });
     }
 
-    /// Waits until the batch with this header is unneeded.
-    pub async fn until_due(&self, last: &Header) {
-        let is_due = |State { unneeded, .. }: &State| {
-            last.height <= unneeded.settled && last.log_time_ms < unneeded.before_log_time_ms
+    /// Waits until the batch with this header is unneeded, and so are ids with this expiry.
+    pub async fn until_unneeded(&self, last: &Header, expiry_ms: u64) {
+        let is_unneeded = |it: &Unneeded| {
+            last.height <= it.settled
+                && last.log_time_ms < it.before_log_time_ms
+                && expiry_ms < it.before_expiry_ms
         };
         // It fails only without a sender, and `self` has that.
-        _ = self.state.subscribe().wait_for(is_due).await;
+        _ = self.unneeded.subscribe().wait_for(is_unneeded).await;
     }
 
-    /// Waits until ids with this expiry are unneeded.
-    pub async fn until_expired(&self, expiry_ms: u64) {
-        _ = self.state.subscribe().wait_for(|it| expiry_ms < it.unneeded.before_expiry_ms).await;
-    }
-
-    /// Notes that every batch of the store up to `last` is archived.
-    pub fn confirm(&self, last: &Header) {
-        self.update(|it| {
-            it.missed.retain(|&height| height > last.height);
-            if last.height > it.confirmed {
-                (it.confirmed, it.confirmed_before_ms) = (last.height, last.log_time_ms + 1);
-            }
-        });
-    }
-
-    /// The last height that is confirmed.
-    pub fn confirmed(&self) -> Height {
-        self.state.borrow().confirmed
-    }
-
-    /// Whether [`Self::run`] waits for a chunk that too few archives have.
-    pub fn is_held_up(&self) -> bool {
-        self.awaited() > Height(0)
-    }
-
-    /// The last height of the first chunk that too few archives have, or else 0. Their writers ask for it (X12).
+    /// The last height of the chunk that too few archives have, or else 0. Their writers ask for it (X12).
     pub fn awaited(&self) -> Height {
-        self.state.borrow().missed.first().copied().unwrap_or_default()
+        self.awaited.borrow().map_or(Height(0), Chunk::last)
     }
 
-    fn update(&self, update: impl FnOnce(&mut State)) {
-        self.state.send_modify(|state| {
-            update(state);
-            let before_log_time_ms =
-                state.unneeded.before_log_time_ms.min(state.confirmed_before_ms);
-            (self.prune)(Unneeded { before_log_time_ms, ..state.unneeded });
-        });
-    }
-
-    /// Confirms each chunk from that of the log's `oldest` height on, once it is due and `copies` archives
-    /// have it at two looks in a row. That is late, because a store may forget what it once showed.
+    /// Proves the oldest files as they fall due, and so has them deleted.
     pub async fn run<F: Future<Output = Option<Header>>>(
         &self,
-        (archives, copies): (&Archives, usize),
-        oldest: impl Fn() -> Height,
-        own_header: impl Fn(Height) -> F,
-        reads_whole: impl Fn(Chunk) -> bool,
+        checks: Checks<'_, impl Fn(Height) -> F, impl Fn(Chunk) -> bool>,
     ) -> Infallible {
-        let (oldest, own_header, reads_whole) = (&oldest, &own_header, &reads_whole);
-        // Only the first few chunks that have yet to be found are looked for, and only a few are in memory.
-        let [searches, reads] = &[(); 2].map(|()| Arc::new(Semaphore::new(CHUNKS_AHEAD)));
-        let take_turn =
-            |chunk| searches.clone().acquire_owned().map(move |it| (Chunk(chunk), it.ok()));
-        // Gives nothing if the looks must begin again at the start of the log.
-        let find = |(chunk, mut search): (Chunk, Option<_>)| async move {
-            let is_settled = |state: &State| chunk.last() <= state.unneeded.settled;
-            _ = self.state.subscribe().wait_for(is_settled).await;
-            let (mut pause, mut was_found, mut first_miss) = (PAUSES[0], false, None);
-            loop {
-                if let Some(last) = own_header(chunk.last()).await {
-                    self.until_due(&last).await;
-                    let _read = reads.acquire().await;
-                    let (from, began) = (oldest().min(last.height), Instant::now());
-                    if !archives.have(copies, (from, &last), reads_whole(chunk)).await {
-                        (was_found, first_miss) = (false, first_miss.or(Some(began)));
-                        self.update(|state| _ = state.missed.insert(last.height));
-                    } else if std::mem::replace(&mut was_found, true) {
-                        let is_long = first_miss.is_some_and(|it| it.elapsed() >= Self::LONG_MISS);
-                        return (!is_long).then_some((last, first_miss.is_some()));
-                    } else {
-                        drop(search.take());
-                        pause = SECOND_LOOK;
-                    }
-                } else if oldest() > chunk.last() {
-                    // The store was still deleting what had been confirmed before.
-                    return None;
+        let (mut changes, mut pause) = (self.unneeded.subscribe(), PAUSES[0]);
+        loop {
+            let all_due = self.stores.iter().filter_map(|it| it.due(BATCHES_A_PROOF));
+            let Some(due) = all_due.min_by_key(|it| *it.start()) else {
+                self.awaited.send_replace(None);
+                sleep(PERIOD).await;
+                continue;
+            };
+            let unneeded = *changes.borrow_and_update();
+            let prune = async {
+                let (proof, is_whole) = self.prove(due, unneeded, &checks).await;
+                self.stores.iter().for_each(|store| store.prune(&proof));
+                if self.awaited.borrow().is_some() {
+                    sleep(pause).await;
+                    pause = PAUSES[1].min(pause * 2);
+                } else {
+                    pause = PAUSES[0];
+                    sleep(if is_whole { Duration::ZERO } else { PERIOD }).await;
                 }
-                sleep(pause).await;
-                pause = PAUSES[1].min(pause * 2);
+            };
+            // An archive that hangs must not hold up a disk that has begun to fill.
+            tokio::select! {
+                () = prune => {}
+                _ = changes.wait_for(|it| it.keeper != unneeded.keeper) => {}
             }
-        };
-        let confirm = async {
-            let mut next = self.first_unconfirmed(oldest()).await;
-            loop {
-                let chunks = stream::iter(next.0..).then(take_turn);
-                let mut found = pin!(chunks.map(find).buffered(CHUNKS_BETWEEN_LOOKS));
-                while let Some(found) = found.next().await {
-                    let Some((last, was_missed)) = found else {
-                        next = self.first_unconfirmed(oldest()).await;
-                        break;
-                    };
-                    if last.height > self.confirmed() {
-                        self.note.write(last.height.0.to_be_bytes().into()).await;
-                    }
-                    self.confirm(&last);
-                    next = next.next();
-                    // What was found behind it may have been lost since.
-                    if was_missed {
-                        break;
-                    }
-                }
-            }
-        };
-        tokio::select! {
-            never = confirm => never,
-            never = archives.note_identities() => never,
         }
     }
 
-    /// The chunk of the log's `oldest` height, unless that has been confirmed and pruned in part. It may be
-    /// that nobody can write such a chunk again, so to check it anew could only stop pruning for good.
-    pub async fn first_unconfirmed(&self, oldest: Height) -> Chunk {
-        let (chunk, noted) = (Chunk::of(oldest), self.note.read().await.unwrap_or_default());
-        let confirmed =
-            Height(noted.try_into().map_or(0, u64::from_be_bytes)).max(self.confirmed());
-        if oldest > chunk.first() && confirmed >= chunk.last() { chunk.next() } else { chunk }
+    /// Proves as much of `due` as is kept elsewhere, and says whether that is all.
+    async fn prove<F: Future<Output = Option<Header>>>(
+        &self,
+        due: RangeInclusive<Height>,
+        Unneeded { settled, keeper, is_urgent, .. }: Unneeded,
+        checks: &Checks<'_, impl Fn(Height) -> F, impl Fn(Chunk) -> bool>,
+    ) -> (Proof, bool) {
+        let (first, last) = due.into_inner();
+        let (kept, awaited) = match keeper {
+            Keeper::Others(kept) => (kept.of_settled(settled), None),
+            Keeper::StandInAlone => (settled, None),
+            Keeper::Archives => {
+                // The node no longer serves what any store has pruned, so nobody could archive it again.
+                let starts = self.stores.iter().filter_map(|it| Some(*it.heights()?.start()));
+                let from = starts.fold(first, Height::max);
+                let awaited = self.awaited.borrow().filter(|it| it.last() >= from);
+                checks.last_archived(from..=last, (settled, is_urgent), awaited).await
+            }
+        };
+        self.awaited.send_replace(awaited);
+        #[expect(clippy::disallowed_methods, reason = "this is the one function that proves")]
+        (Proof::new(first..=kept.min(last)), kept >= last)
     }
+}
+
+impl<F: Future<Output = Option<Header>>, H: Fn(Height) -> F, W: Fn(Chunk) -> bool>
+    Checks<'_, H, W>
+{
+    /// How far into `heights` enough archives have every chunk, and the chunk after that if they lack it.
+    /// It checks nothing else while they lack the one that was `awaited`.
+    async fn last_archived(
+        &self,
+        heights: RangeInclusive<Height>,
+        (settled, is_urgent): (Height, bool),
+        awaited: Option<Chunk>,
+    ) -> (Height, Option<Chunk>) {
+        let (first, last) = heights.into_inner();
+        let check = async |chunk: Chunk| {
+            let from = first.max(chunk.first());
+            if chunk.last() > settled {
+                return None;
+            }
+            let (last, began) = ((self.own_header)(chunk.last()).await?, Instant::now());
+            let depth = Depth { reads_whole: (self.reads_whole)(chunk), is_pruning: true };
+            let has = self.archives.have(self.copies, (from, &last), depth).await;
+            if has && depth.reads_whole && !is_urgent {
+                let since_ms = (self.own_header)(from).await.map_or(u64::MAX, |it| it.log_time_ms);
+                let span = Duration::from_millis(last.log_time_ms.saturating_sub(since_ms));
+                sleep(rest(began.elapsed(), span)).await;
+            }
+            Some(has)
+        };
+        let mut kept = Height(first.0 - 1);
+        if kept >= last {
+            return (kept, None);
+        }
+        if let Some(chunk) = awaited
+            && check(chunk).await == Some(false)
+        {
+            return (kept, awaited);
+        }
+        let chunks = stream::iter(Chunk::of(first).0..=Chunk::of(last).0).map(Chunk);
+        let mut answers = pin!(chunks.map(&check).buffered(CHUNKS_AHEAD));
+        while let Some(answer) = answers.next().await {
+            let chunk = Chunk::of(kept.next());
+            if answer != Some(true) {
+                return (kept, answer.map(|_| chunk));
+            }
+            kept = chunk.last();
+        }
+        (kept, None)
+    }
+}
+
+/// A round makes its files due on every node at once, so each spreads its checks out. After a chunk whose
+/// check took `work`, it rests for so long that all its checks together run half of the time, unless they
+/// would then go slower than twice the log. The chunk covers `span` of log time.
+fn rest(work: Duration, span: Duration) -> Duration {
+    let at_once = CHUNKS_AHEAD as u32;
+    (work * (2 * at_once - 1)).min((span * at_once / 2).saturating_sub(work)).min(MAX_REST)
+}
+
+/// How an archive is checked for a chunk.
+#[derive(Clone, Copy)]
+pub(crate) struct Depth {
+    pub reads_whole: bool,
+    /// The node's log begins at the first height that is checked, or will once it has pruned.
+    pub is_pruning: bool,
 }
 
 impl Archives {
@@ -217,20 +241,13 @@ impl Archives {
         &self,
         copies: usize,
         (oldest, last): (Height, &Header),
-        reads_whole: bool,
+        depth: Depth,
     ) -> bool {
         let from = oldest.max(Chunk::of(last.height).first());
         let checks = FuturesUnordered::new();
         for (number, archive) in self.all.iter().enumerate() {
             checks.push(async move {
-                let check = async {
-                    let marker = archive.check_identity().await;
-                    let rows = archive.check_rows(from, last, reads_whole).await?;
-                    archive.check_rounds(&rows).await?;
-                    // A volume may have been mounted or unmounted meanwhile.
-                    let is_same = marker? == archive.check_identity().await?;
-                    is_same.then_some(()).ok_or(Fault::Missing.of(Object::Head))
-                };
+                let check = archive.check_chunk(from, last, depth);
                 let Err(error) = check.await else { return true };
                 tracing::warn!(archive = number, %error, "an archive lacks what is due for pruning");
                 false
@@ -241,6 +258,27 @@ impl Archives {
 }
 
 impl Archive {
+    /// It looks for the mark before and after, as a volume may be mounted or unmounted meanwhile.
+    async fn check_chunk(&self, from: Height, last: &Header, depth: Depth) -> Result<(), Error> {
+        self.require_mark().await?;
+        let chunk = Chunk::of(from);
+        match self.check_rows(from, last, depth.reads_whole).await {
+            Ok(rows) => self.check_rounds(&rows).await?,
+            // Whoever has the chunk's first batches has these too. If nobody does, it can never be
+            // written again, and to wait for it would stop pruning for good.
+            Err(Error { object, fault })
+                if depth.is_pruning
+                    && from > chunk.first()
+                    && object == Object::Headers(chunk)
+                    && fault.is_repairable() =>
+            {
+                self.rows(chunk.next()).await?;
+            }
+            Err(error) => return Err(error),
+        }
+        self.require_mark().await
+    }
+
     /// Verifies the batches from `from` to `last`, which is the node's own header at the end of that chunk.
     pub async fn check_batches(&self, from: Height, last: &Header) -> Result<(), Error> {
         self.check_rows(from, last, true).await.map(drop)
@@ -310,6 +348,16 @@ impl Retention {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn checks_take_half_of_the_time_but_keep_twice_the_pace_of_the_log() {
+        let ms = Duration::from_millis;
+        for (work_ms, span_ms, rest_ms) in
+            [(50, 1_600, 350), (500, 1_600, 2_700), (4_000, 1_600, 0), (9_000, 32_000, 4_000)]
+        {
+            assert_eq!(rest(ms(work_ms), ms(span_ms)), ms(rest_ms));
+        }
+    }
 
     #[test]
     fn retention_yields_step_by_step_and_only_while_the_disk_is_filling() {

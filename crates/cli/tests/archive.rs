@@ -45,6 +45,10 @@ impl Place {
         command
     }
 
+    async fn mark(&self, committee: &Path) {
+        assert!(self.command(committee, "archive mark").status().await.unwrap().success());
+    }
+
     /// The exit code, and the lines of stdout.
     async fn verify(&self, committee: &Path, range: &str) -> (i32, Vec<Value>) {
         let output = self.command(committee, &format!("archive verify {range}")).output().await;
@@ -203,6 +207,7 @@ async fn a_directory_whose_volume_is_not_mounted_is_not_made_anew() {
     let [volume, away, data] = ["volume", "away", "data"].map(|it| dir.path().join(it));
     let committee = &cluster.layout().committee();
     let place = Place { url: format!("{}/archive", volume.display()), variables: Vec::new() };
+    place.mark(committee).await;
     let mut follower = place.follower(committee, &data).spawn().unwrap();
     place.until_valid_beyond(committee, 0, &mut follower).await;
     follower.kill().await.unwrap();
@@ -226,6 +231,7 @@ async fn a_follower_looks_for_its_volume_where_it_writes_though_a_link_has_chang
     let committee = &cluster.layout().committee();
     fs::create_dir(&old).and_then(|()| std::os::unix::fs::symlink(&old, &link)).unwrap();
     let place = Place { url: link.display().to_string(), variables: Vec::new() };
+    place.mark(committee).await;
     let mut follower = place.follower(committee, &dir.path().join("data"));
     let mut follower = follower.stderr(Stdio::piped()).spawn().unwrap();
     place.until_valid_beyond(committee, 0, &mut follower).await;

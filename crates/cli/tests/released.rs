@@ -1,9 +1,9 @@
 //! This build on the files that releases since 0.2.0 wrote, which `testing/released/README.md` describes. Nothing
 //! here serves or waits, so it does not matter how long ago that was.
 
-use std::{fs, future::ready, path::PathBuf, process::Command, sync::Arc, time::Duration};
+use std::{fs, path::PathBuf, process::Command, sync::Arc, time::Duration};
 
-use larkspur_archive::{Access, Archive, Archives, Chunk, Location, PruningGate, Unneeded};
+use larkspur_archive::{Access, Archive, Location};
 use larkspur_follower::Follower;
 use larkspur_ledger::{Directories, Service, ServiceError, StandInBackend};
 use larkspur_member::{Config, KeyRing};
@@ -12,7 +12,6 @@ use larkspur_protocol::{Checkpoint, Keys, Now, Replica, Setup, Verifier};
 use larkspur_store::{Options, Store};
 use serde_json::Value;
 use tempfile::TempDir;
-use tokio::sync::watch;
 
 const ARCHIVES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../testing/released");
 /// The first so many lines of `confirmed` are settled. The ledger was down for the others.
@@ -240,48 +239,12 @@ fn the_run_note_of_4e01fe61_tells_an_old_copy_of_the_ledger() {
 }
 
 #[tokio::test]
-async fn a_member_of_4e01fe61_remembers_how_far_it_had_found_its_archive() {
+async fn the_mark_that_a_follower_of_4e01fe61_made_still_counts() {
     let released = Released::unpack("4e01fe61");
-    let gate = PruningGate::new(true, drop).remembered_in(&released.path("member-0/data"));
-    for (oldest, first_unconfirmed) in [(66, Chunk(3)), (98, Chunk(3))] {
-        assert_eq!(gate.first_unconfirmed(Height(oldest)).await, first_unconfirmed);
-    }
-}
-
-#[tokio::test]
-async fn the_nodes_of_4e01fe61_prune_only_by_the_archive_that_they_have_seen() {
-    for node in ["member-0/data", "ledger/data"] {
-        let released = Released::unpack("4e01fe61");
-        let (own, place) = (released.path(node), released.path("archive"));
-        // The note is named after the archive's path, which was another then.
-        let hash = crc32fast::hash(place.as_os_str().as_encoded_bytes());
-        fs::rename(released.find(node, "archive-"), own.join(format!("archive-{hash:08x}")))
-            .unwrap();
-        let log =
-            Store::open(released.path("follower/log"), released.first.clone(), Options::default());
-        let reader = log.unwrap().reader;
-
-        let marker = fs::read(place.join("mounted")).unwrap();
-        for (marker, is_accepted) in [(&b"another 1000"[..], false), (&marker, true)] {
-            fs::write(place.join("mounted"), marker).unwrap();
-            let location = Location::Directory(place.clone());
-            let store = location.open(Access::Await, |_| None).unwrap();
-            let archive = Archive::new(store, released.known.clone());
-            let archives = Archives::from_iter([archive.remembered_in([&*own], &location)]);
-            let (sender, mut passed) = watch::channel(0);
-            let gate = PruningGate::new(true, move |it| _ = sender.send(it.before_log_time_ms));
-            let all = u64::MAX;
-            gate.release(Unneeded {
-                settled: Height(32),
-                before_log_time_ms: all,
-                before_expiry_ms: all,
-            });
-            let own_header = |height| ready(reader.header(height).unwrap());
-            let is_confirmed = tokio::select! {
-                never = gate.run((&archives, 1), || Height(1), own_header, |_| true) => match never {},
-                _ = passed.wait_for(|&ms| ms > 0 || gate.is_held_up()) => !gate.is_held_up(),
-            };
-            assert_eq!(is_confirmed, is_accepted, "{node}");
-        }
-    }
+    let location = Location::Directory(released.path("archive"));
+    let archive = Archive::open(&location, Access::Await, released.known.clone(), |_| None);
+    let archive = archive.unwrap();
+    archive.require_mark().await.unwrap();
+    fs::remove_file(released.path("archive/mounted")).unwrap();
+    archive.require_mark().await.unwrap_err();
 }

@@ -1,10 +1,10 @@
 use std::{
-    path::{Path, PathBuf},
+    path::Path,
     sync::Arc,
     time::{Duration, Instant, UNIX_EPOCH},
 };
 
-use anyhow::anyhow;
+use anyhow::{Context, anyhow};
 use larkspur_archive::{Access, Archive, Fault, Location, LocationError, Report};
 use larkspur_proof::{Committee, Committees, Header, Height};
 use serde_json::json;
@@ -23,7 +23,20 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Command {
+    Mark(Mark),
     Verify(Verify),
+}
+
+/// Say that a directory is the archive, so that nodes may prune by it
+///
+/// Mount its volume first. A follower also fills a directory that is not marked, but nobody prunes by
+/// that, as it may lie under a mount point. This makes the directory if it is missing, so run it as the
+/// follower's user. It is safe to repeat, and while nodes run. A bucket needs no mark.
+#[derive(clap::Args)]
+struct Mark {
+    /// The archive's directory, as `--archive` names it
+    #[arg(value_name = "DIRECTORY")]
+    archive: String,
 }
 
 /// Check an archive's batches, certificates and rounds against the committee file
@@ -50,21 +63,36 @@ struct Verify {
 /// Opens the archive at `url`, with S3's settings from the environment. It makes no request.
 pub fn open(url: &str, access: Access, committees: Committees) -> Result<Archive> {
     let variable = |name: &str| std::env::var(name).ok();
-    match url.parse().and_then(|location: Location| location.open(access, variable)) {
-        Ok(store) => Ok(Archive::new(store, committees)),
+    match url.parse().and_then(|location| Archive::open(&location, access, committees, variable)) {
+        Ok(archive) => Ok(archive),
         Err(error @ LocationError::NoCredentials) => Err(error)
             .advise("set them in the environment. No profile or instance role is looked up"),
         Err(error) => Err(error).advise("see docs/operate/archive.md"),
     }
 }
 
-/// The directory that `url` names, if it names one.
-pub fn directory(url: Option<&str>) -> Option<PathBuf> {
-    url?.parse::<Location>().ok()?.directory()
+pub fn run(args: Args, output: Output) -> Result {
+    match args.command {
+        Command::Mark(args) => mark(&args, output),
+        Command::Verify(args) => verify(args, output),
+    }
+}
+
+fn mark(args: &Mark, output: Output) -> Result {
+    let Location::Directory(path) = args.archive.parse().advise("see docs/operate/archive.md")?
+    else {
+        return Err(anyhow!("a bucket needs no mark")).advise("nodes prune by it as it is");
+    };
+    let name = path.display();
+    larkspur_archive::mark(&path).with_context(|| format!("cannot mark {name}"))?;
+    let is_empty = !path.join("headers").exists();
+    let note = if is_empty { ", which has no batches yet" } else { "" };
+    let json = json!({ "directory": name.to_string(), "empty": is_empty });
+    output.print(&json, format_args!("marked {name}{note}"))
 }
 
 #[tokio::main]
-pub async fn run(Args { command: Command::Verify(args) }: Args, output: Output) -> Result {
+async fn verify(args: Verify, output: Output) -> Result {
     if args.to.is_some_and(|to| to < args.from) {
         let wrong = clap::error::ErrorKind::ValueValidation;
         clap::Error::raw(wrong, "--to must not be below --from\n").exit();
@@ -158,7 +186,7 @@ pub async fn open_for_follower(
     // have yet to be made or mounted, and a wiped follower has other sources.
     let may_go_on = access == Access::Read || data.join("log").exists();
     let archive = match open(&url, access, committee.clone().into()) {
-        Err(_) if may_go_on && directory(Some(&url)).is_some() => {
+        Err(_) if may_go_on && matches!(url.parse(), Ok(Location::Directory(_))) => {
             tracing::warn!(archive = url, "cannot use this directory, and goes on until it can");
             open(&url, Access::Await, committee.clone().into())?
         }

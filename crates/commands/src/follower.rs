@@ -124,14 +124,12 @@ pub async fn run(args: Args, output: Output) -> Result {
     };
     let committee = args.committee.load()?;
     let node = args.node.require(&committee)?;
-    let archive_directory = archive::directory(args.archive.as_deref());
     let archive =
         archive::open_for_follower(args.archive, Access::Write, &committee, &args.data).await?;
     let read_archive =
         archive::open_for_follower(args.read_archive, Access::Read, &committee, &args.data).await?;
     let config = Config {
         archive,
-        archive_directory,
         read_archive,
         upstream,
         begin: if args.skip_history { Begin::Settled } else { Begin::First },

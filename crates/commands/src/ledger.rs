@@ -5,15 +5,14 @@ use std::{
     net::SocketAddr,
     num::NonZero,
     path::{Path, PathBuf},
-    sync::Arc,
     time::Duration,
 };
 
 use anyhow::Context;
 use larkspur_api::server::Tls;
-use larkspur_archive::{Access, Archive};
+use larkspur_archive::Access;
 use larkspur_ledger::{Config, Directories, DiskError, Pruning, Restored, Service, ServiceError};
-use larkspur_proof::{Committee, Round};
+use larkspur_proof::Round;
 
 use crate::{
     archive,
@@ -177,7 +176,7 @@ async fn restore(args: Restore, output: Output) -> Result {
     // One missing directory must not stop a restore from the others.
     let access = if args.archive.len() > 1 { Access::Await } else { Access::Read };
     let dirs = Directories { data: args.data, mirror: args.mirror };
-    let open = |url: &String| open_archive(url, access, &committee, &dirs);
+    let open = |url: &String| archive::open(url, access, committee.clone().into());
     let archives = args.archive.iter().map(open).collect::<Result<Vec<_>>>()?;
     let config = Config {
         committee,
@@ -210,17 +209,6 @@ async fn restore(args: Restore, output: Output) -> Result {
     output.print(&json, text)
 }
 
-/// The ledger prunes by it, so `dirs` remember which archive they have seen there (X15).
-fn open_archive(
-    url: &str,
-    access: Access,
-    committee: &Arc<Committee>,
-    dirs: &Directories,
-) -> Result<Archive> {
-    let archive = archive::open(url, access, committee.clone().into())?;
-    Ok(archive.remembered_in([dirs.data.as_path(), &dirs.mirror], &url.parse()?))
-}
-
 fn check_archives(urls: &[String], copies: NonZero<usize>) -> Result {
     if copies.get() > urls.len().max(1) {
         return Err(anyhow::anyhow!("--archive-copies is more than the number of archives"))
@@ -240,7 +228,7 @@ async fn serve(committee: &CommitteeArg, args: Serve, environment: Environment) 
     let disowned = choice.map(read_disowned).transpose()?.flatten();
     let committee = committee.load()?;
     let dirs = Directories { data: args.data, mirror };
-    let open = |url: &String| open_archive(url, Access::Await, &committee, &dirs);
+    let open = |url: &String| archive::open(url, Access::Await, committee.clone().into());
     let archives = args.archive.iter().map(open).collect::<Result<_>>()?;
     let pruning =
         Pruning { copies: args.archive_copies, retention_seconds: args.retention_seconds };

@@ -59,7 +59,6 @@ pub async fn run(args: Args, output: Output) -> Result {
     let committee = args.committee.load()?;
     let node = args.node.require(&committee)?.map(|node| args.account.pay_for(node)).transpose()?;
     let config = Config {
-        archive_directory: archive::directory(args.archive.as_deref()),
         archive: archive::open_for_follower(args.archive, Access::Write, &committee, &args.data)
             .await?,
         retention: Some(Duration::from_secs(args.retention_seconds)),

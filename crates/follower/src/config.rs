@@ -23,9 +23,6 @@ pub struct Config {
     pub retention: Option<Duration>,
     /// Where it writes the whole log. It then prunes only what it has read back from there.
     pub archive: Option<Archive>,
-    /// The directory of [`Self::archive`], if it is one. The follower stops writing there while its
-    /// volume is not mounted.
-    pub archive_directory: Option<PathBuf>,
     /// An archive that it reads before its upstream, and again whenever that has nothing for it.
     /// Its batches need not be settled, so leave this out with [`Upstream::Ledger`].
     pub read_archive: Option<Archive>,
@@ -56,7 +53,6 @@ impl Config {
             begin: Begin::First,
             retention: None,
             archive: None,
-            archive_directory: None,
             read_archive: None,
             ethereum: None,
             poll_interval: Duration::from_secs(1),

@@ -51,7 +51,8 @@ impl Shared {
         let unneeded = watch::Sender::default();
         tokio::select! {
             biased;
-            never = self.prune(&unneeded) => Ok(never),
+            never = self.release(&unneeded) => Ok(never),
+            never = self.prune() => Ok(never),
             failed = self.alarms.restarting(|| self.check_each_round(&unneeded)) => failed,
         }
     }
@@ -91,6 +92,7 @@ impl Shared {
                     settled: Height(settled.0.saturating_sub(keeps_last.into())),
                     before_log_time_ms,
                     before_expiry_ms: closed_ms,
+                    ..Unneeded::default()
                 });
             }
             round = round.next();

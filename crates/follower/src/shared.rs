@@ -20,7 +20,7 @@ use tokio::sync::watch;
 
 use crate::{
     alarms::Alarms,
-    archiving::{self, Archiving},
+    archiving::Archiving,
     config::{Config, Upstream},
     epochs::Sources,
     error::Error,
@@ -59,7 +59,6 @@ pub struct Shared {
     pub unseen_ids_before_ms: OnceLock<u64>,
     pub final_round: RwLock<Option<FinalRound>>,
     pub archiving: Option<Arc<Archiving>>,
-    /// With an archive, pruning is limited to what has been read back (X4).
     pub pruning: PruningGate,
     pub alarms: Alarms,
     pub held: Held,
@@ -108,12 +107,8 @@ impl Shared {
             budget: Default::default(),
         };
         let Base { ledger, batches } = backend.connect(node)?;
-        let (log, had_log) = (reader.clone(), reader.heights().is_some());
-        archiving::record_first_start(&config, had_log)?;
         Ok(Self {
-            pruning: PruningGate::new(config.archive.is_some(), move |it| {
-                log.prune(it.settled, it.before_log_time_ms, it.before_expiry_ms);
-            }),
+            pruning: PruningGate::new([reader.clone()]),
             client: Client::new(committee.clone(), options)?,
             certificates,
             ledger,
@@ -133,7 +128,7 @@ impl Shared {
             is_held_up: AtomicBool::default(),
             unseen_ids_before_ms: OnceLock::new(),
             final_round: RwLock::default(),
-            archiving: config.archive.clone().map(|it| Arc::new(Archiving::new(it, had_log))),
+            archiving: config.archive.clone().map(|it| Arc::new(Archiving::new(it))),
             alarms: Alarms::open(data.join("alarms"))?,
             held: Held::open(data.join("held"), &known, MAX_HELD)?,
             shown: Mutex::default(),

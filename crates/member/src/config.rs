@@ -293,10 +293,8 @@ impl Config {
     /// It makes no request, so an archive that is down does not keep the member from starting.
     pub fn open_archives(&self, committee: &Arc<Committee>) -> Result<Archives, LocationError> {
         let open = |url: &String| {
-            let location = url.parse::<Location>()?;
-            let store = location.open(Access::Await, |it| std::env::var(it).ok())?;
-            let own = [self.data.as_path()].into_iter().chain(self.mirror.as_deref());
-            Ok(Archive::new(store, committee.clone()).remembered_in(own, &location))
+            let variable = |name: &str| std::env::var(name).ok();
+            Archive::open(&url.parse()?, Access::Await, committee.clone(), variable)
         };
         Location::require_distinct(&self.archives)?;
         self.archives.iter().map(open).collect()

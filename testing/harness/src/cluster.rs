@@ -230,6 +230,9 @@ impl Cluster {
         let ledger_url = network::url(network.ledger);
         let plan = Plan { members, ledger_url, parameters };
         let committee = Arc::new(layout.write_for(&plan, round_seconds)?);
+        if anvil.is_some() {
+            larkspur_archive::mark(&layout.ledger_archive()).map_err(failed)?;
+        }
         let attackers = options.attackers.of(&committee);
         if attackers.0 >> options.members != 0 {
             return Err(Error::Input("an attacker must be one of the members".into()));

@@ -61,7 +61,7 @@ fn follow_link(path: &Path) -> Option<PathBuf> {
 }
 
 /// The library syncs what it makes below the archive's directory, but not that directory's name.
-fn create_durably(path: &Path) -> io::Result<()> {
+pub fn create_durably(path: &Path) -> io::Result<()> {
     let missing = path.ancestors().take_while(|it| !it.exists()).count();
     fs::create_dir_all(path)?;
     path.ancestors().skip(1).take(missing).try_for_each(|it| fs::File::open(it)?.sync_all())

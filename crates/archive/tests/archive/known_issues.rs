@@ -1,15 +1,19 @@
-//! Reading from several archives, and open bugs.
+//! Reading from several archives, and from one whose volume has gone.
 
 use std::{sync::Arc, time::Duration};
 
-use larkspur_archive::{Access, Archive, Archives, Chunk, Location, Object};
+use larkspur_api::Code;
+use larkspur_archive::{Archive, Archives, Chunk, Object};
 use object_store::{
     memory::InMemory,
     throttle::{ThrottleConfig, ThrottledStore},
 };
 use tokio::time::Instant;
 
-use crate::stage::{Chain, Stage};
+use crate::{
+    pruning::{in_directory, prunes},
+    stage::{Chain, Stage},
+};
 
 /// In simulated time. Even an idle log grows by a batch a second.
 #[tokio::test(start_paused = true)]
@@ -35,7 +39,7 @@ async fn a_read_of_what_an_archive_without_a_head_lacks_says_internal() {
     archive.write_chunk(&chain.chunk(0)).await.unwrap();
     let (archives, header) = (Archives::from_iter([archive]), chain.batches[40].header());
     let refusal = archives.batch(header.height, header.digest()).await.unwrap_err();
-    assert_ne!(refusal.code, larkspur_api::Code::Internal, "a new archive counts as broken");
+    assert_ne!(refusal.code, Code::Internal, "a new archive counts as broken");
 }
 
 #[tokio::test]
@@ -51,16 +55,17 @@ async fn two_archives_that_each_lack_half_of_a_chunk_give_it_together() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "a chunk is left under the mount point")]
-async fn known_issue_a_write_that_races_with_an_unmount_lands_under_the_mount_point() {
-    let (chain, dir) = (Chain::of(64), tempfile::tempdir().unwrap());
+async fn a_write_that_races_with_an_unmount_misleads_nobody() {
+    let (chain, dir) = (Chain::of(96), tempfile::tempdir().unwrap());
     let path = dir.path().join("archive");
-    let store = Location::Directory(path.clone()).open(Access::Write, |_| None).unwrap();
-    let archive = Archive::new(store, chain.fixture.committee.clone());
-    archive.mark_present().await.unwrap();
-    // The writer has just found its marker.
+    larkspur_archive::mark(&path).unwrap();
+    let archive = in_directory(&chain, &path);
+    // The writer has just found the mark.
     std::fs::rename(&path, dir.path().join("volume")).unwrap();
     std::fs::create_dir(&path).unwrap();
-    _ = archive.write_chunk(&chain.chunk(1)).await;
-    assert!(!path.join("headers").exists(), "a chunk is left under the mount point");
+    Chain::of(64).write(&archive).await.unwrap();
+    assert!(!prunes(&archive, &chain, 1).await);
+    let header = chain.batches[70].header();
+    let read = Archives::from_iter([archive]).batch(header.height, header.digest()).await;
+    assert_eq!(Archives::refusal_for_a_node(read.unwrap_err()).code, Code::Unreachable);
 }

@@ -2,143 +2,173 @@
 
 use std::{cell::Cell, fs, path::Path, time::Duration};
 
-use larkspur_archive::{Access, Archive, Archives, Chunk, Location, Object, PruningGate, Unneeded};
+use larkspur_archive::{
+    Access, Archive, Archives, Checks, Chunk, Keeper, Location, Object, PruningGate, Unneeded,
+};
+use larkspur_chain::{Kept, Record, Source, UncertifiedBatch, Write};
 use larkspur_proof::{Height, Round};
-use tokio::{sync::watch, time::sleep};
+use larkspur_store::{Options, Store};
+use tokio::time::sleep;
 
 use crate::stage::{Chain, Stage};
 
-/// Runs a gate for the second chunk, which absorbs rounds 2 and 3. At each look, the archive has `object`
-/// intact or rotten, as `is_intact` says. Returns after how many looks it confirmed the chunk, if it did.
-async fn looks_until_confirmed(object: Object, is_intact: &[bool]) -> Option<usize> {
-    let chain = Chain::of(64);
-    let (stage, last) = (Stage::with(&chain).await, chain.batches[63].header());
-    let good = stage.store.peek(object).await;
-    let (confirmed, looks) = (watch::Sender::new(false), watch::Sender::new(0));
-    let (mut is_confirmed, mut looked) = (confirmed.subscribe(), looks.subscribe());
-    let gate = PruningGate::new(true, move |it| _ = confirmed.send(it.before_log_time_ms > 0));
-    let (before_log_time_ms, before_expiry_ms) = (u64::MAX, u64::MAX);
-    gate.release(Unneeded { settled: last.height, before_log_time_ms, before_expiry_ms });
-    // The gate asks for the node's own header before each look.
-    let own_header = async |_| {
-        let look = *looks.borrow();
-        looks.send_replace(look + 1);
-        let bytes = if is_intact.get(look) == Some(&true) { good.clone() } else { Some("".into()) };
-        stage.store.poke(object, bytes).await;
-        Some(last.clone())
-    };
-    let archives = Archives::from_iter([stage.archive.clone()]);
-    tokio::select! {
-        never = gate.run((&archives, 1), || Height(33), own_header, |_| false) => match never {},
-        _ = is_confirmed.wait_for(|&it| it) => Some(*looks.borrow()),
-        _ = looked.wait_for(|&it| it > is_intact.len()) => None,
+/// A node that verifies the data of every chunk.
+struct Node {
+    chain: Chain,
+    store: Store,
+    gate: PruningGate,
+    looks: Cell<u64>,
+    _dir: tempfile::TempDir,
+}
+
+impl Node {
+    /// Its log begins at `oldest`, and has a file for each `per_file` batches.
+    fn new(chain: &Chain, oldest: usize, per_file: usize) -> Self {
+        let (dir, options) =
+            (tempfile::tempdir().unwrap(), Options { file_bytes: 1, ..Options::default() });
+        let mut store = Store::open(dir.path(), chain.fixture.committee.clone(), options).unwrap();
+        // Later files let the ids expire, and are not released.
+        let chain = chain.clone().grown_to(chain.batches.len() + 3 * per_file.max(8));
+        for batches in chain.batches[oldest - 1..].chunks(per_file) {
+            let mut records = Vec::new();
+            for batch in batches {
+                store.ids.add(batch.header(), &batch.entries);
+                records.push(Record::Batch(UncertifiedBatch::of(batch), Source::Inline));
+                records.push(Record::Certificate(batch.certified.clone()));
+            }
+            store.writer.commit(&Write { records, safety_state: Default::default() }).unwrap();
+        }
+        let gate = PruningGate::new([store.reader.clone()]);
+        Self { chain, store, gate, looks: Cell::new(0), _dir: dir }
     }
+
+    fn release(&self, settled: u64, keeper: Keeper) {
+        let (settled, all) = (Height(settled), u64::MAX);
+        let (before_log_time_ms, before_expiry_ms, is_urgent) = (all, all, true);
+        self.gate.release(Unneeded {
+            settled,
+            before_log_time_ms,
+            before_expiry_ms,
+            keeper,
+            is_urgent,
+        });
+        self.store.reader.until_maintained();
+    }
+
+    /// Runs its gate until `play` ends.
+    async fn during<T>(&self, archive: &Archive, play: impl Future<Output = T>) -> T {
+        let archives = &Archives::from_iter([archive.clone()]);
+        let own_header = async |height: Height| {
+            self.looks.set(self.looks.get() + 1);
+            Some(self.chain.batches[height.0 as usize - 1].header().clone())
+        };
+        let checks = Checks { archives, copies: 1, own_header, reads_whole: |_| true };
+        tokio::select! {
+            never = self.gate.run(checks) => match never {},
+            outcome = play => outcome,
+        }
+    }
+
+    /// Waits until nothing is due, or the gate waits for another chunk than it did. Gives the oldest height
+    /// that is left, and the one that it awaits.
+    async fn outcome(&self) -> (u64, u64) {
+        let (reader, before) = (&self.store.reader, self.gate.awaited());
+        let is_done = || match self.gate.awaited() {
+            Height(0) => reader.due(1).is_none(),
+            awaited => awaited != before,
+        };
+        while !is_done() {
+            sleep(Duration::from_millis(5)).await;
+        }
+        reader.until_maintained();
+        (reader.heights().unwrap().start().0, self.gate.awaited().0)
+    }
+}
+
+/// Whether a node whose log begins at `oldest` prunes that chunk.
+pub async fn prunes(archive: &Archive, chain: &Chain, oldest: u64) -> bool {
+    let last = Chunk::of(Height(oldest)).last().0;
+    let node = Node::new(chain, oldest as usize, (last + 1 - oldest) as usize);
+    node.release(last, Keeper::Archives);
+    let outcome = node.during(archive, node.outcome()).await;
+    assert!([(oldest, last), (last + 1, 0)].contains(&outcome), "{outcome:?}");
+    outcome.0 > oldest
 }
 
 #[tokio::test]
 async fn a_chunk_counts_as_archived_only_with_the_rounds_that_it_absorbs() {
+    let chain = Chain::of(64);
     for round in [2, 3].map(Round).map(Object::Round) {
-        assert_eq!(looks_until_confirmed(round, &[true, true]).await, Some(2));
-        assert_eq!(looks_until_confirmed(round, &[false, false]).await, None);
+        let stage = Stage::with(&chain).await;
+        assert!(prunes(&stage.archive, &chain, 33).await);
+        stage.store.poke(round, Some("".into())).await;
+        assert!(!prunes(&stage.archive, &chain, 33).await);
+    }
+}
+
+/// One file has three chunks. Whichever the node had found before, it needs all of them at once.
+#[tokio::test]
+async fn a_file_stays_if_the_archive_loses_one_chunk_while_the_node_waits_for_another() {
+    let chain = Chain::of(96);
+    for lost in [0, 2].map(Chunk) {
+        let (stage, node) = (Stage::with(&chain).await, Node::new(&chain, 1, 96));
+        let [missing, lost_object] = [Chunk(1), lost].map(Object::Batches);
+        let good = [stage.store.peek(missing).await, stage.store.peek(lost_object).await];
+        stage.store.poke(missing, None).await;
+        node.release(96, Keeper::Archives);
+        let play = async {
+            assert_eq!(node.outcome().await, (1, 64));
+            stage.store.poke(lost_object, None).await;
+            stage.store.poke(missing, good[0].clone()).await;
+            assert_eq!(node.outcome().await, (1, lost.last().0));
+            stage.store.poke(lost_object, good[1].clone()).await;
+            assert_eq!(node.outcome().await, (97, 0));
+        };
+        node.during(&stage.archive, play).await;
     }
 }
 
 #[tokio::test]
-async fn a_chunk_that_was_missed_counts_only_after_two_good_looks_in_a_row() {
-    let flaps = [false, true, false, true, true];
-    assert_eq!(looks_until_confirmed(Object::Batches(Chunk(1)), &flaps).await, Some(5));
-}
-
-#[tokio::test]
-async fn a_chunk_that_a_store_shows_only_once_is_not_pruned() {
-    let looks = looks_until_confirmed(Object::Batches(Chunk(1)), &[true, false]).await;
-    assert_eq!(looks, None, "one good look was enough");
-}
-
-#[tokio::test]
-async fn what_was_found_behind_a_missing_chunk_is_looked_for_again() {
-    let chain = Chain::of(64);
-    let (stage, gate) = (Stage::with(&chain).await, PruningGate::new(true, |_| ()));
-    let [first, second] = [0, 1].map(Chunk);
-    let good = stage.store.peek(Object::Batches(first)).await;
-    stage.store.poke(Object::Batches(first), None).await;
-    let (before_log_time_ms, before_expiry_ms) = (u64::MAX, u64::MAX);
-    gate.release(Unneeded { settled: second.last(), before_log_time_ms, before_expiry_ms });
-    let looks = Cell::new(0);
-    let own_header = async |height: Height| {
-        looks.set(looks.get() + u32::from(height == second.last()));
-        Some(chain.batches[height.0 as usize - 1].header().clone())
-    };
-    let until = async |holds: &dyn Fn() -> bool| {
-        while !holds() {
-            sleep(Duration::from_millis(100)).await;
-        }
-    };
+async fn a_chunk_is_checked_when_its_file_is_due_and_again_for_the_next_file() {
+    let chain = Chain::of(96);
+    let (stage, node) = (Stage::with(&chain).await, Node::new(&chain, 1, 48));
     let play = async {
-        until(&|| looks.get() >= 2).await;
-        sleep(Duration::from_millis(200)).await;
-        stage.store.poke(Object::Batches(second), None).await;
-        stage.store.poke(Object::Batches(first), good).await;
-        until(&|| gate.awaited() == second.last() || gate.confirmed() == second.last()).await;
+        node.release(47, Keeper::Archives);
+        sleep(Duration::from_millis(300)).await;
+        assert_eq!((node.outcome().await, node.looks.get()), ((1, 0), 0));
+        node.release(64, Keeper::Archives);
+        assert_eq!(node.outcome().await, (49, 0));
+        stage.store.poke(Object::Batches(Chunk(1)), None).await;
+        node.release(96, Keeper::Archives);
+        assert_eq!(node.outcome().await, (49, 64));
     };
-    let archives = Archives::from_iter([stage.archive.clone()]);
-    tokio::select! {
-        never = gate.run((&archives, 1), || Height(1), own_header, |_| false) => match never {},
-        () = play => assert_eq!(gate.confirmed(), first.last()),
-    }
+    node.during(&stage.archive, play).await;
 }
 
-#[tokio::test(start_paused = true)]
-async fn what_is_kept_before_a_chunk_that_was_long_missed_is_looked_for_again() {
-    let chain = Chain::of(64);
-    let (stage, gate) = (Stage::with(&chain).await, PruningGate::new(true, |_| ()));
-    let [first, second] = [0, 1].map(Chunk);
-    let lose = async |chunk| {
-        let good = stage.store.peek(Object::Batches(chunk)).await;
-        stage.store.poke(Object::Batches(chunk), None).await;
-        good
-    };
-    let (good, oldest) = (lose(second).await, Cell::new(Height(1)));
-    let (before_log_time_ms, before_expiry_ms) = (u64::MAX, u64::MAX);
-    gate.release(Unneeded { settled: second.last(), before_log_time_ms, before_expiry_ms });
-    let own_header = async |height: Height| {
-        (height >= oldest.get()).then(|| chain.batches[height.0 as usize - 1].header().clone())
-    };
-    let state_after_a_minute = async || {
-        sleep(Duration::from_secs(60)).await;
-        (gate.confirmed(), gate.awaited())
-    };
+#[tokio::test]
+async fn the_files_before_a_missing_chunk_go_and_a_hung_archive_does_not_hold_up_a_filling_disk() {
+    let chain = Chain::of(96);
+    let (stage, node) = (Stage::with(&chain).await, Node::new(&chain, 1, 16));
+    stage.store.poke(Object::Batches(Chunk(1)), None).await;
+    node.release(96, Keeper::Archives);
     let play = async {
-        assert_eq!(state_after_a_minute().await, (first.last(), second.last()));
-        lose(first).await;
-        stage.store.poke(Object::Batches(second), good).await;
-        assert_eq!(state_after_a_minute().await, (first.last(), first.last()));
-        // What the store has deleted meanwhile is not waited for.
-        oldest.set(second.first());
-        assert_eq!(state_after_a_minute().await, (second.last(), Height(0)));
+        assert_eq!(node.outcome().await, (33, 64));
+        stage.store.hang_next_read(Object::Headers(Chunk(1))).await;
+        node.release(64, Keeper::StandInAlone);
+        assert_eq!(node.outcome().await, (65, 0));
     };
-    let archives = Archives::from_iter([stage.archive.clone()]);
-    tokio::select! {
-        never = gate.run((&archives, 1), || oldest.get(), own_header, |_| false) => match never {},
-        () = play => {}
-    }
+    node.during(&stage.archive, play).await;
 }
 
-/// Whether a node whose log begins at `oldest`, and that verifies the data, confirms that chunk.
-pub async fn confirms(stage: &Stage, chain: &Chain, oldest: u64) -> bool {
-    let last = chain.batches[Chunk::of(Height(oldest)).last().0 as usize - 1].header();
-    let (gate, archives) =
-        (PruningGate::new(true, |_| ()), Archives::from_iter([stage.archive.clone()]));
-    let (before_log_time_ms, before_expiry_ms) = (u64::MAX, u64::MAX);
-    gate.release(Unneeded { settled: last.height, before_log_time_ms, before_expiry_ms });
-    let decided = async {
-        while !gate.is_held_up() && gate.confirmed() < last.height {
-            tokio::task::yield_now().await;
-        }
-    };
-    tokio::select! {
-        never = gate.run((&archives, 1), || Height(oldest), async |_| Some(last.clone()), |_| true) => match never {},
-        () = decided => !gate.is_held_up(),
+#[tokio::test]
+async fn without_archives_only_what_others_keep_goes() {
+    let chain = Chain::of(64);
+    let (stage, node) = (Stage::with(&chain).await, Node::new(&chain, 1, 16));
+    for (kept, oldest) in [(Kept::Unknown, 1), (Kept::UpTo(Height(40)), 33), (Kept::Settled, 65)] {
+        node.release(64, Keeper::Others(kept));
+        node.during(&stage.archive, sleep(Duration::from_millis(20))).await;
+        node.store.reader.until_maintained();
+        assert_eq!(*node.store.reader.heights().unwrap().start(), Height(oldest));
     }
 }
 
@@ -153,97 +183,63 @@ async fn damage_holds_up_only_a_node_that_still_has_the_damaged_batch() {
     };
     stage.edit(Object::Batches(Chunk(0)), damage).await;
     for (oldest, expected) in [(1, false), (11, false), (12, true), (32, true)] {
-        assert_eq!(confirms(&stage, &chain, oldest).await, expected, "{oldest}");
+        assert_eq!(prunes(&stage.archive, &chain, oldest).await, expected, "{oldest}");
     }
     // Height 21 absorbs it.
     stage.store.poke(Object::Round(Round(1)), None).await;
     for (oldest, expected) in [(21, false), (22, true)] {
-        assert_eq!(confirms(&stage, &chain, oldest).await, expected, "{oldest}");
+        assert_eq!(prunes(&stage.archive, &chain, oldest).await, expected, "{oldest}");
     }
 }
 
-/// The archive in `place`, as a node opens it whose directory is `own`.
-fn opened(chain: &Chain, own: &Path, place: &Path) -> Stage {
-    let location = Location::Directory(place.into());
-    let store = location.open(Access::Await, |_| None).unwrap();
-    let archive = Archive::new(store, chain.fixture.committee.clone());
-    Stage { archive: archive.remembered_in([own], &location), ..Stage::empty(chain) }
+#[tokio::test]
+async fn lost_headers_hold_up_no_log_that_begins_amid_their_chunk_once_the_archive_is_beyond_it() {
+    let chain = Chain::of(64);
+    let stage = Stage::with(&chain).await;
+    stage.store.poke(Object::Headers(Chunk(0)), None).await;
+    assert!(!prunes(&stage.archive, &chain, 1).await && prunes(&stage.archive, &chain, 2).await);
+    stage.store.poke(Object::Headers(Chunk(1)), None).await;
+    assert!(!prunes(&stage.archive, &chain, 2).await);
+}
+
+pub fn in_directory(chain: &Chain, path: &Path) -> Archive {
+    let (location, committee) = (Location::Directory(path.into()), chain.fixture.committee.clone());
+    Archive::open(&location, Access::Write, committee, |_| None).unwrap()
 }
 
 #[tokio::test]
-async fn a_node_accepts_another_archive_in_the_same_directory_only_on_its_operators_word() {
-    let chain = Chain::of(32);
-    let [own, place] = [(); 2].map(|()| tempfile::tempdir().unwrap());
-    let marker = place.path().join("mounted");
-    let restart = || opened(&chain, own.path(), place.path());
-    chain.write(&restart().archive).await.unwrap();
-    for row @ (contents, is_accepted) in [
-        (Some("first"), true),
-        (Some("second"), false),
-        (None, false),
-        (Some("first"), true),
-        (Some(""), true),
-        (Some("first"), false),
-    ] {
-        contents.map_or_else(|| fs::remove_file(&marker), |it| fs::write(&marker, it)).unwrap();
-        assert_eq!(confirms(&restart(), &chain, 1).await, is_accepted, "{row:?}");
+async fn a_node_prunes_only_by_a_directory_that_is_marked() {
+    let (chain, place) = (Chain::of(32), tempfile::tempdir().unwrap());
+    let (archive, marker) = (in_directory(&chain, place.path()), place.path().join("mounted"));
+    archive.mark_bucket().await.unwrap();
+    chain.write(&archive).await.unwrap();
+    assert!(!marker.exists() && !prunes(&archive, &chain, 1).await);
+    larkspur_archive::mark(place.path()).unwrap();
+    assert!(prunes(&archive, &chain, 1).await);
+
+    // The marks of earlier releases count, and the command leaves them as they are for their nodes.
+    for contents in ["0123456789abcdef 7\n", "upgraded-0123456789abcdef\n"] {
+        fs::write(&marker, contents).unwrap();
+        larkspur_archive::mark(place.path()).unwrap();
+        assert_eq!(fs::read_to_string(&marker).unwrap(), contents);
+        assert!(prunes(&archive, &chain, 1).await);
     }
-    // A damaged note counts as none, and an archive of 0.2.0 has no marker until its writer's upgrade.
-    fs::read_dir(&own).unwrap().for_each(|it| fs::write(it.unwrap().path(), "rotten").unwrap());
-    fs::remove_file(&marker).unwrap();
-    assert!(confirms(&restart(), &chain, 1).await && confirms(&restart(), &chain, 1).await);
-    fs::write(&marker, "").unwrap();
-    assert!(confirms(&restart(), &chain, 1).await);
 }
 
-/// A new node starts once for each marker. Returns whether it accepted each. The archive's `head` has round 1.
-async fn accepts<const N: usize>(markers: [Option<&str>; N]) -> [bool; N] {
-    let chain = Chain::of(32);
-    let [own, place] = [(); 2].map(|()| tempfile::tempdir().unwrap());
-    let (restart, marker) =
-        (|| opened(&chain, own.path(), place.path()), place.path().join("mounted"));
-    chain.write(&restart().archive).await.unwrap();
-    let mut accepted = [false; N];
-    for (contents, is_accepted) in markers.into_iter().zip(&mut accepted) {
-        _ = fs::remove_file(&marker);
-        contents.iter().for_each(|it| fs::write(&marker, it).unwrap());
-        *is_accepted = confirms(&restart(), &chain, 1).await;
+#[tokio::test]
+async fn a_node_that_first_saw_an_archive_under_a_mount_point_prunes_by_the_true_one() {
+    let (chain, dir) = (Chain::of(32), tempfile::tempdir().unwrap());
+    let [path, volume, hidden] = ["archive", "volume", "hidden"].map(|it| dir.path().join(it));
+    larkspur_archive::mark(&volume).unwrap();
+    let (archive, node) = (in_directory(&chain, &path), Node::new(&chain, 1, 32));
+    for each in [&archive, &in_directory(&chain, &volume)] {
+        chain.write(each).await.unwrap();
     }
-    accepted
-}
-
-#[tokio::test]
-async fn a_node_that_first_saw_an_archive_under_a_mount_point_accepts_the_earlier_one() {
-    let markers = ["hidden 10", "later 11", "level 10", "undated", "true 9", "hidden 10"];
-    assert_eq!(accepts(markers.map(Some)).await, [true, false, false, false, true, false]);
-}
-
-#[tokio::test]
-async fn a_node_that_saw_a_copy_before_its_marker_accepts_the_finished_copy() {
-    let markers = [None, Some("later 1"), Some("copied 0"), None];
-    assert_eq!(accepts(markers).await, [true, false, true, false]);
-}
-
-#[tokio::test]
-async fn a_marker_that_a_writer_adds_by_itself_replaces_only_the_lack_of_one() {
-    let markers = [None, Some("upgraded-true"), Some("upgraded-stray"), None];
-    assert_eq!(accepts(markers).await, [true, true, false, false]);
-    for known in ["true 7", "true", ""] {
-        assert_eq!(accepts([Some(known), Some("upgraded-stray")]).await, [true, false]);
-    }
-    assert_eq!(accepts([Some("hidden 9"), Some("upgraded-true 0")]).await, [true, true]);
-}
-
-#[tokio::test]
-async fn a_marker_that_races_with_an_unmount_is_not_the_operators_word() {
-    let [own, mount_point] = [(); 2].map(|()| tempfile::tempdir().unwrap());
-    opened(&Chain::of(0), own.path(), mount_point.path()).archive.mark_present().await.unwrap();
-    let marker = fs::read_to_string(mount_point.path().join("mounted")).unwrap();
-    assert_eq!(accepts([Some("true 7"), Some(&marker)]).await, [true, false]);
-}
-
-#[tokio::test]
-#[should_panic(expected = "it refuses the true archive")]
-async fn known_issue_a_node_that_first_saw_an_undated_archive_refuses_the_true_one() {
-    assert!(accepts([Some("hidden"), Some("true 9")]).await[1], "it refuses the true archive");
+    node.release(32, Keeper::Archives);
+    let play = async {
+        assert_eq!(node.outcome().await, (1, 32));
+        fs::rename(&path, hidden).and_then(|()| fs::rename(volume, &path)).unwrap();
+        assert_eq!(node.outcome().await, (33, 0));
+    };
+    node.during(&archive, play).await;
 }

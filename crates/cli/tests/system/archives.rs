@@ -25,6 +25,13 @@ async fn with_archive() -> Stage {
     Stage::start(options).await
 }
 
+/// Marks a directory, and starts a follower that writes its archive there.
+pub async fn start_archiver(stage: &Stage, name: &str) -> tokio::process::Child {
+    let marked = larkspur(stage.cluster.layout().dir(), &format!("archive mark {name}")).await;
+    assert_eq!(marked.0, 0);
+    start_follower(stage, &format!("--data follower --archive {name}")).await.0
+}
+
 pub async fn until_pruned(stage: &Stage, members: impl IntoIterator<Item = u8>, height: Height) {
     for member in members {
         stage.status_once(MemberId(member), "prunes", |it| it.oldest_height > height).await;
@@ -36,7 +43,7 @@ fn view_without_first_batches(dir: &Path) -> PathBuf {
     let view = dir.join("view");
     fs::create_dir_all(view.join("batches/00000000")).unwrap();
     let batches = (1..10_000).map(|it| Object::Batches(Chunk(it)).to_string());
-    for name in batches.chain(["head", "headers", "rounds"].map(String::from)) {
+    for name in batches.chain(["mounted", "head", "headers", "rounds"].map(String::from)) {
         std::os::unix::fs::symlink(dir.join("written").join(&name), view.join(name)).unwrap();
     }
     view
@@ -46,7 +53,7 @@ fn view_without_first_batches(dir: &Path) -> PathBuf {
 async fn members_prune_only_what_the_archive_has_and_catch_up_from_it_without_the_ledger() {
     let mut stage = with_archive().await;
     let (dir, away) = (stage.cluster.layout().dir().to_owned(), MemberId(3));
-    let _follower = start_follower(&stage, "--data follower --archive written").await;
+    let _follower = start_archiver(&stage, "written").await;
     stage.hit(Action::Kill, away).await;
     stage.cluster.cut_from_ledger(MemberSet::from_iter([MemberId(2), away])).unwrap();
     let first = fill_files(&stage).await;
@@ -75,8 +82,8 @@ async fn members_prune_only_what_the_archive_has_and_catch_up_from_it_without_th
         until("it names the chunk", names_it).await;
         assert_eq!(stage.status(member).await.oldest_height, Height(1));
     };
-    refuses(1, "is missing").await;
     std::os::unix::fs::symlink("view", dir.join("archive")).unwrap();
+    refuses(1, "is missing").await;
     fs::write(&object, &good[1..]).unwrap();
     refuses(1, "is damaged: its length").await;
     // Only the f+1 members whose turn it is read the bytes.
@@ -174,7 +181,7 @@ async fn the_ledger_prunes_by_the_archive_and_is_restored_from_it_with_any_backu
         .map(|it| it.strip_prefix(&dir).unwrap().display().to_string());
     let command =
         format!("ledger restore --archive archive --key {key} --data {data} --mirror {mirror}");
-    let _follower = start_follower(&stage, "--data follower --archive archive").await;
+    let _follower = start_archiver(&stage, "archive").await;
     let old = stage.till.confirm(1).await.remove(0);
     within("it settles", stage.client.wait_honoured(&old)).await.unwrap();
     save(&mut stage, "backup").await;

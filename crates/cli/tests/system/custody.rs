@@ -13,7 +13,7 @@ use rustix::{
 use tokio::process::{Child, Command};
 
 use crate::{
-    archives::until_pruned,
+    archives::{start_archiver, until_pruned},
     followers::start_follower,
     old_ledger::ledger_with,
     settlement::{fill_files, forgetful, released_at_ms, settle_past},
@@ -33,6 +33,11 @@ fn options() -> Options {
 
 fn path(stage: &Stage, name: &str) -> PathBuf {
     stage.cluster.layout().dir().join(name)
+}
+
+/// The operator marks the archive first.
+async fn start_writer(stage: &Stage) -> Child {
+    start_archiver(stage, "archive").await
 }
 
 async fn restart_ledger_with_archive(stage: &mut Stage) -> Child {
@@ -88,7 +93,7 @@ async fn with_the_stand_in_an_empty_log_skips_nothing_that_the_archives_lack() {
 #[tokio::test(flavor = "multi_thread")]
 async fn beside_a_dead_archive_an_empty_log_begins_where_those_of_its_peers_do() {
     let mut stage = Stage::start(options()).await;
-    let (mut follower, _) = start_follower(&stage, WRITER).await;
+    let mut follower = start_writer(&stage).await;
     let first = fill_files(&stage).await;
     until_pruned(&stage, 0..4, first).await;
     follower.kill().await.unwrap();
@@ -120,7 +125,7 @@ async fn the_ledger_keeps_what_filling_members_prune_until_the_archive_has_taken
     let mut stage =
         Stage::start(Options { may_lose_power: everyone.clone().collect(), ..options() }).await;
     let _ledger = restart_ledger_with_archive(&mut stage).await;
-    let (mut follower, _) = start_follower(&stage, WRITER).await;
+    let mut follower = start_writer(&stage).await;
     until_archived(&stage, Chunk(0).last()).await;
     follower.kill().await.unwrap();
     let [archive, away] = ["archive", "away"].map(|it| path(&stage, it));
@@ -149,10 +154,10 @@ async fn the_ledger_keeps_what_filling_members_prune_until_the_archive_has_taken
 
 #[tokio::test(flavor = "multi_thread")]
 async fn nobody_prunes_by_an_archive_that_a_wiped_follower_has_begun_under_a_mount_point() {
-    const WARNING: &str = "begun anew";
+    const WARNING: &str = "it is not marked";
     let mut stage = Stage::start(options()).await;
     let mut ledger = restart_ledger_with_archive(&mut stage).await;
-    let (mut follower, _) = start_follower(&stage, WRITER).await;
+    let mut follower = start_writer(&stage).await;
     until_archived(&stage, Chunk(0).last()).await;
     old_batch(&stage).await;
 
@@ -185,22 +190,17 @@ async fn nobody_prunes_by_an_archive_that_a_wiped_follower_has_begun_under_a_mou
 
     // Had the volume been lost for good, its operator would have accepted the new archive.
     fs::rename(&archive, volume).and_then(|()| fs::rename(hidden, &archive)).unwrap();
-    fs::write(archive.join("mounted"), "").unwrap();
-    let _follower = start_follower(&stage, WRITER).await;
+    let _follower = start_writer(&stage).await;
     until_pruned(&stage, 0..4, unarchived).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_restore_does_not_prune_a_backup_by_another_archive_than_its_ledger_has_seen() {
+async fn a_restore_does_not_prune_a_backup_by_an_archive_that_is_not_marked() {
     let mut stage = Stage::start(options()).await;
     let mut ledger = restart_ledger_with_archive(&mut stage).await;
     let (mut follower, _) = start_follower(&stage, WRITER).await;
     let (layout, archive) = (stage.cluster.layout(), path(&stage, "archive"));
     let files = |dir: PathBuf| fs::read_dir(dir).unwrap().map(|it| it.unwrap().path());
-    let is_note = |it: PathBuf| it.file_name().unwrap().to_string_lossy().starts_with("archive-");
-    until("it notes the archive", async || files(layout.ledger_data()).any(is_note)).await;
-    fs::write(path(&stage, "marker"), "another").unwrap();
-    fs::rename(path(&stage, "marker"), archive.join("mounted")).unwrap();
     fill_files(&stage).await;
     old_batch(&stage).await;
     let pid = Pid::from_raw(ledger.id().unwrap() as i32).unwrap();
@@ -223,7 +223,7 @@ async fn a_restore_does_not_prune_a_backup_by_another_archive_than_its_ledger_ha
     let log = path(&stage, "restore.log");
     restore.arg("--archive").arg(archive).stderr(fs::File::create(&log).unwrap());
     let _restore = restore.kill_on_drop(true).spawn().unwrap();
-    let warns = || fs::read_to_string(&log).unwrap().contains("begun anew");
+    let warns = || fs::read_to_string(&log).unwrap().contains("it is not marked");
     until("it decides", async || !oldest.exists() || warns()).await;
     assert!(oldest.exists(), "it prunes by what a volume may hide");
 }
@@ -232,12 +232,12 @@ async fn a_restore_does_not_prune_a_backup_by_another_archive_than_its_ledger_ha
 async fn a_restarted_member_prunes_on_though_the_archive_has_lost_the_chunk_in_which_it_begins() {
     let (mut stage, member) = (Stage::start(options()).await, MemberId(0));
     let [archive, written, view] = ["archive", "written", "view"].map(|it| path(&stage, it));
-    let _follower = start_follower(&stage, "--data follower --archive written").await;
+    let _follower = start_archiver(&stage, "written").await;
     // The members read a view of the archive, which its writer cannot repair.
     let show_headers_from = |first: Chunk| {
         fs::create_dir_all(view.join("headers/00000000")).unwrap();
         let headers = (first.0..1_000).map(|it| Object::Headers(Chunk(it)).to_string());
-        for name in headers.chain(["head", "batches", "rounds"].map(String::from)) {
+        for name in headers.chain(["mounted", "head", "batches", "rounds"].map(String::from)) {
             symlink(written.join(&name), view.join(name)).unwrap();
         }
         fs::rename(&view, &archive).unwrap();

@@ -16,7 +16,7 @@ use tokio::{task::JoinSet, time::sleep};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    followers::start_follower,
+    archives::start_archiver,
     settlement::{forgetful, released_at_ms, settle_past},
     stage::{Stage, committee_of, http_get, larkspur, metric, until},
     till::Till,
@@ -139,7 +139,7 @@ async fn a_leaver_waits_for_its_archive_though_the_stand_in_has_its_log() {
     let readiness = http_get(leaver, "/readyz").await.unwrap();
     assert!(readiness.ends_with("leaving\n"), "it may be switched off: {readiness}");
 
-    let _follower = start_follower(&stage, "--data follower --archive archive").await;
+    let _follower = start_archiver(&stage, "archive").await;
     stage.cluster.switch_off_leavers().await.unwrap();
     let last_chunk = format!("archive/{}", Object::Headers(Chunk::of(closing)));
     assert!(stage.cluster.layout().dir().join(last_chunk).exists());

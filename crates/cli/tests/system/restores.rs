@@ -15,7 +15,7 @@ use tokio::{
 };
 
 use crate::{
-    followers::start_follower,
+    archives::start_archiver,
     old_ledger::{ledger_with, restore, save, start_ledger},
     settlement::{fill_files, forgetful},
     stage::{BINARY, Stage, committee_of, larkspur, until, within},
@@ -26,7 +26,7 @@ async fn a_ledger_says_which_batch_members_have_pruned_and_takes_it_from_the_arc
     let mut options = forgetful(10_000);
     options.settings.push(Setting::new("archives", vec!["../archive"]));
     let mut stage = Stage::start(options).await;
-    let _follower = start_follower(&stage, "--data follower --archive archive").await;
+    let _follower = start_archiver(&stage, "archive").await;
     save(&mut stage, "old").await;
     start_ledger(&mut stage).await;
     let first = fill_files(&stage).await;

@@ -20,7 +20,9 @@ pub(crate) use self::{
     accusation::Accusation,
     document::{Document, read_unwrapped},
     fate::{Held, dead},
-    files::{kind_of, list, read_lines, sync, transaction_in, write_transaction, write_unless_taken},
+    files::{
+        kind_of, list, read_lines, sync, transaction_in, write_transaction, write_unless_taken,
+    },
     payload::PayloadArgs,
     promise::Promise,
     proofs::{

@@ -4,17 +4,14 @@ use std::{
     convert::Infallible,
     future::pending,
     pin::pin,
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
-    },
+    sync::{Arc, atomic::Ordering::Relaxed},
 };
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt, stream};
-use larkspur_archive::{Chunk, EncodedChunk, Fault, Object, PruningGate};
+use larkspur_archive::{Chunk, EncodedChunk, Fault, Object};
 use larkspur_proof::{Batch, CertifiedHeader, Header, Height, Round, codec::Codec};
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use super::{Archiver, Backfill, Failure, Item, supply};
 use crate::shared::Shared;
@@ -114,53 +111,34 @@ impl Archiver {
         }
     }
 
-    /// Reads each chunk back as late as it can, because a store may forget what it once showed.
+    /// Reads each chunk back once it is unneeded. The gate checks it again just before its file goes.
     pub(super) async fn confirm_chunks(&self) -> Infallible {
-        // Gives nothing if the reading must begin again at the start of the log.
         let confirm = |chunk: Chunk| async move {
             self.written_when(|header| header.height >= chunk.last()).await;
             self.shared.tip_when(|tip| tip.height >= chunk.last()).await;
-            let (last, expiry_ms) = self.until_done(|| self.own_header(chunk.last())).await?;
-            self.shared.pruning.until_expired(expiry_ms).await;
-            self.shared.pruning.until_due(&last).await;
-            self.progress_when(|it| it.round >= last.round()).await;
-            let (looks, began) = (AtomicU64::new(0), Instant::now());
-            let look = || {
-                looks.fetch_add(1, Relaxed);
-                self.read_back(&last)
-            };
-            // A store that has lost an object once may show it for a moment, and lose it again.
-            while self.until_done(look).await > 0 {
-                sleep(self.shared.config.poll_interval).await;
-            }
-            let was_missed = looks.into_inner() > 1;
-            (!was_missed || began.elapsed() < PruningGate::LONG_MISS).then_some((last, was_missed))
-        };
-        let mut next = Chunk::of(self.oldest_own());
-        loop {
-            let mut confirmed = chunks_from(next).map(confirm).buffered(CHUNKS_AT_ONCE);
-            while let Some(found) = confirmed.next().await {
-                let was_unmounted = self.was_unmounted.swap(false, Relaxed);
-                let Some((last, was_missed)) = found.filter(|_| !was_unmounted) else {
-                    next = self.shared.pruning.first_unconfirmed(self.oldest_own()).await;
-                    break;
-                };
-                self.shared.pruning.confirm(&last);
-                next = next.next();
-                // What was read back behind it may have been lost since.
-                if was_missed {
-                    break;
+            if let Some((last, expiry_ms)) = self.until_done(|| self.own_header(chunk.last())).await
+            {
+                self.shared.pruning.until_unneeded(&last, expiry_ms).await;
+                self.progress_when(|it| it.round >= last.round()).await;
+                // A store that has lost an object once may show it for a moment, and lose it again.
+                while self.until_done(|| self.read_back(&last)).await > 0 {
+                    sleep(self.shared.config.poll_interval).await;
                 }
             }
-            drop(confirmed);
-            // One of those may have been repaired just now.
-            sleep(self.shared.config.poll_interval).await;
+            chunk.last()
+        };
+        let chunks = chunks_from(Chunk::of(self.oldest_own()));
+        let mut confirmed = chunks.map(confirm).buffered(CHUNKS_AT_ONCE);
+        loop {
+            let last = confirmed.next().await.expect("the chunks never end");
+            self.archiving.confirmed.store(last.0, Relaxed);
         }
     }
 
     /// Reads back the follower's part of the chunk that ends with `last`, and the rounds that it absorbs
     /// (X4). Returns how many objects were repaired meanwhile.
     async fn read_back(&self, last: &Header) -> Result<u64, Failure> {
+        self.archive().require_mark().await?;
         let _shared = self.repairing.read().await;
         let (repairs, mut repaired) = (self.archive().repairs(), Round(0));
         let chunk = Chunk::of(last.height);

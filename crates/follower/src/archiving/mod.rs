@@ -22,13 +22,13 @@ use std::{
     path::PathBuf,
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
+        atomic::{AtomicU64, Ordering::Relaxed},
     },
 };
 
 use larkspur_api::{tasks::Tasks, uptime::Uptime};
 use larkspur_archive::{Archive, Chunk, Fault, Head, Object};
-use larkspur_proof::{CertifiedHeader, ClosingProof, FinalRound, Header, Round};
+use larkspur_proof::{CertifiedHeader, ClosingProof, FinalRound, Header, Height, Round};
 use parking_lot::Mutex;
 use prometheus_client::{
     metrics::{
@@ -42,7 +42,6 @@ use tokio::{
     time::sleep,
 };
 
-pub use self::volume::record_first_start;
 use self::{scrub::Item, supply::Unsupplied};
 use crate::{config::Upstream, error::Error, shared::Shared};
 
@@ -52,8 +51,8 @@ const LONGEST_PAUSE_POLLS: u32 = 30;
 /// An archive, and how far the follower has got with it.
 pub struct Archiving {
     archive: Archive,
-    /// Whether the follower started with a log, which it may have archived before.
-    had_log: bool,
+    /// The last height that has been read back (X4).
+    confirmed: AtomicU64,
     progress: watch::Sender<Progress>,
     /// What the archive lacks, and could not be written again.
     lost: Mutex<BTreeSet<Item>>,
@@ -94,7 +93,9 @@ enum Failure {
     Archive(#[from] larkspur_archive::Error),
     #[error("a disk fails: {0}")]
     Log(#[from] Error),
-    #[error("{0} is missing. Mount its volume, or create that file to write the archive there")]
+    #[error(
+        "{0} is missing. Mount its volume, or run `larkspur archive mark` to write the archive there"
+    )]
     Unmounted(PathBuf),
     #[error("{0}")]
     Unsupplied(#[from] Unsupplied),
@@ -119,9 +120,13 @@ impl Failure {
 }
 
 impl Archiving {
-    pub fn new(archive: Archive, had_log: bool) -> Self {
-        let (progress, lost, failures) = Default::default();
-        Self { archive, had_log, progress, lost, failures }
+    pub fn new(archive: Archive) -> Self {
+        let (confirmed, progress, lost, failures) = Default::default();
+        Self { archive, confirmed, progress, lost, failures }
+    }
+
+    pub fn confirmed(&self) -> Height {
+        Height(self.confirmed.load(Relaxed))
     }
 
     pub fn register_metrics(&self, shared: &Shared, registry: &mut Registry) {
@@ -157,7 +162,7 @@ impl Archiving {
             ("round", "The last round in the archive", round.0),
             ("lag_seconds", "Log time from the last archived batch to the newest", lag_s),
             ("lag_rounds", "Rounds that archived batches absorb, and are not archived", lag_rounds),
-            ("confirmed_height", "The last batch read back", shared.pruning.confirmed().0),
+            ("confirmed_height", "The last batch read back", self.confirmed().0),
             ("unrepaired", "Chunks and rounds that it lacks, and cannot get", lost),
         ] {
             registry.register(name, help, ConstGauge::new(value));
@@ -171,10 +176,17 @@ impl Archiving {
 /// Outlasts any failure of the archive. It is a task of its own, so that moving whole chunks does
 /// not delay the chain.
 pub async fn run(shared: Arc<Shared>, archiving: Arc<Archiving>) -> Result<Infallible, Error> {
-    let (mut task, (repairing, checking_volume, was_unmounted)) =
-        (Tasks::new(1), Default::default());
+    let (mut task, (repairing, checking_volume, is_marked)) = (Tasks::new(1), Default::default());
     task.try_spawn(async move {
-        Archiver { shared, archiving, repairing, checking_volume, was_unmounted }.run().await
+        let archiver = Archiver { shared, archiving, repairing, checking_volume, is_marked };
+        let mut marked = archiver.is_marked.subscribe();
+        tokio::select! {
+            never = archiver.run() => return never,
+            _ = marked.wait_for(|&it| it) => {}
+        }
+        // The mark may have come with a volume, which hides all that has been written so far.
+        archiver.archiving.lost.lock().clear();
+        archiver.run().await
     });
     Ok(task.join_next().await.expect("it has a task")?)
 }
@@ -185,8 +197,8 @@ struct Archiver {
     /// The scrub repairs alone, so that no two tasks repair and count one loss.
     repairing: RwLock<()>,
     checking_volume: tokio::sync::Mutex<()>,
-    /// Whether the volume has been away since the reading back last began at the start of the log.
-    was_unmounted: AtomicBool,
+    /// Whether it has found its directory's mark since the start.
+    is_marked: watch::Sender<bool>,
 }
 
 impl Archiver {
@@ -195,7 +207,10 @@ impl Archiver {
     }
 
     async fn run(&self) -> Infallible {
-        self.until_done(|| async { Ok(self.archive().mark_present().await?) }).await;
+        self.until_done(|| async { Ok(self.archive().mark_bucket().await?) }).await;
+        if let Err(error) = self.archive().require_mark().await {
+            tracing::warn!(%error, "writes the archive, but nobody prunes by it");
+        }
         let head = self.until_done(|| self.read_head()).await;
         let (newest, round) = head.map_or((None, Round(0)), |it| (Some(it.certified), it.round));
         self.archiving.progress.send_replace(Progress { newest, backfill: None, round });
@@ -250,9 +265,7 @@ impl Archiver {
             self.shared.alarms.until_decided().await;
             self.archive().adopt(&self.shared.known());
             let guarded = async {
-                self.check_volume()
-                    .await
-                    .inspect_err(|_| self.was_unmounted.store(true, Relaxed))?;
+                self.check_volume().await?;
                 attempt().await
             };
             let failure = match guarded.await {

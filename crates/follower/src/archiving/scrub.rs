@@ -79,16 +79,21 @@ impl Archiver {
             sleep(self.shared.config.poll_interval * PAUSE_POLLS).await;
             let progress = self.archiving.progress.borrow().clone();
             let written = progress.newest.as_ref().map(|it| Chunk::of(it.header.height));
-            for mut chunk in self.awaited().await {
+            for first in self.awaited().await {
+                let mut chunk = first;
                 while Some(chunk) <= written && !progress.awaits_backfill(chunk) {
-                    let repairs = self.archive().repairs();
+                    let (repairs, checked) = (self.archive().repairs(), chunk);
                     self.scrub_one(Item::Chunk(chunk)).await;
                     let lacking = self.archive().check_rounds_from(chunk.first()).await;
                     match lacking.map_err(|error| error.object) {
                         Err(Object::Round(round)) => self.scrub_one(Item::Round(round)).await,
                         _ => chunk = chunk.next(),
                     }
-                    if self.archive().repairs() == repairs {
+                    // If the first is lost for good, its node waits for the second (X10).
+                    let is_lost = self.archiving.lost.lock().contains(&Item::Chunk(first));
+                    if self.archive().repairs() == repairs
+                        && !(is_lost && checked == first && chunk > first)
+                    {
                         break;
                     }
                 }
@@ -96,7 +101,7 @@ impl Archiver {
         }
     }
 
-    /// The chunks that the ledger and the sources say that they wait for.
+    /// The chunks that the follower, the ledger and the sources wait for.
     async fn awaited(&self) -> BTreeSet<Chunk> {
         let of_source = |url: String| async move {
             let mut source = MemberClient::new(dial(url).await.ok()?);
@@ -114,6 +119,7 @@ impl Archiver {
             .into_iter()
             .flatten()
             .flatten()
+            .chain([self.shared.pruning.awaited().0])
             .filter(|&it| it > 0)
             .map(Height)
             .map(Chunk::of)

@@ -1,8 +1,8 @@
 //! Which settled batches a follower may skip or prune (X13).
 
-use std::convert::Infallible;
+use std::{convert::Infallible, sync::Arc};
 
-use larkspur_archive::{Custody, Unneeded};
+use larkspur_archive::{Checks, Custody, Keeper, Unneeded};
 use larkspur_chain::Kept;
 use larkspur_proof::Height;
 use tokio::sync::watch;
@@ -33,8 +33,8 @@ impl Shared {
         start
     }
 
-    /// Prunes what is `unneeded`, as far as it is kept elsewhere.
-    pub(crate) async fn prune(&self, unneeded: &watch::Sender<Unneeded>) -> Infallible {
+    /// Passes on what is `unneeded`, and who keeps it.
+    pub(crate) async fn release(&self, unneeded: &watch::Sender<Unneeded>) -> Infallible {
         let (mut custody, mut changes) = (self.custody(), unneeded.subscribe());
         loop {
             // It fails only without a sender.
@@ -44,8 +44,19 @@ impl Shared {
             if self.config.retention.is_some() && self.archiving.is_none() {
                 let kept = custody.check(self.known().newest(), None).await;
                 unneeded.settled = kept.of_settled(unneeded.settled);
+                unneeded.keeper = Keeper::Others(kept);
             }
             self.pruning.release(unneeded);
         }
+    }
+
+    /// Prunes what is released. A chunk's data has been read back by then, so the proof looks at the rest.
+    pub(crate) async fn prune(self: &Arc<Self>) -> Infallible {
+        let own_header = async |height| {
+            self.archiving.as_ref().filter(|it| height <= it.confirmed())?;
+            self.off_thread(move |it| Ok(it.reader.header(height)?)).await.ok()?
+        };
+        let archives = &self.config.archive.iter().cloned().collect();
+        self.pruning.run(Checks { archives, copies: 1, own_header, reads_whole: |_| false }).await
     }
 }

@@ -304,7 +304,7 @@ mod tests {
             archive.replace_round(&round).await.unwrap();
         }
         for archive in &archives {
-            archive.mark_present().await.unwrap();
+            archive.mark_bucket().await.unwrap();
         }
         std::fs::create_dir(dir.path().join("first/rounds/00000004")).unwrap();
         let rounds = Rounds::new(open("own"), Archives::from_iter(archives));

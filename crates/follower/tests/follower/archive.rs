@@ -1,10 +1,10 @@
 //! A follower that writes an archive, on a store that misbehaves.
 
-use std::{sync::Arc, time::Duration};
+use std::{path::Path, sync::Arc, time::Duration};
 
 use futures::StreamExt;
 use larkspur_archive::{
-    Archive, Chunk, EncodedChunk, Head, Object,
+    Access, Archive, Chunk, EncodedChunk, Head, Location, Object,
     fixtures::{Behaviour, FaultyStore},
 };
 use larkspur_follower::Begin;
@@ -19,6 +19,12 @@ pub async fn archiving() -> (Stage, Chain, Arc<FaultyStore>) {
     stage.config.archive = Some(Archive::new(store.clone(), stage.committee.clone()));
     (stage.config.begin, stage.config.retention) = (Begin::First, Some(Duration::ZERO));
     (stage, chain, store)
+}
+
+/// Has the follower write to a directory that nobody has marked.
+pub fn use_directory(stage: &mut Stage, path: &Path) {
+    let (location, committee) = (Location::Directory(path.into()), stage.committee.clone());
+    stage.config.archive = Archive::open(&location, Access::Write, committee, |_| None).ok();
 }
 
 pub fn archive(stage: &Stage) -> &Archive {
@@ -89,7 +95,7 @@ pub async fn until_whole(stage: &Stage, height: u64) -> Head {
     head
 }
 
-fn has_first_file(stage: &Stage) -> bool {
+pub fn has_first_file(stage: &Stage) -> bool {
     stage.watcher_file("log/000000000001.log").exists()
 }
 

@@ -4,7 +4,7 @@ use std::{fs, sync::Arc, time::Duration};
 
 use futures::StreamExt;
 use larkspur_archive::{
-    Archive, Chunk, Object, PruningGate,
+    Archive, Chunk, Object,
     fixtures::{Behaviour, FaultyStore},
 };
 use larkspur_follower::Role;
@@ -12,8 +12,8 @@ use larkspur_proof::{Height, Round};
 
 use crate::{
     archive::{
-        archive, archiving, fill, grow, grow_large, settle_and_absorb, until_metric,
-        until_more_failures, until_pruned, until_whole,
+        archive, archiving, fill, grow, grow_large, has_first_file, settle_and_absorb,
+        until_metric, until_more_failures, until_pruned, until_whole,
     },
     member::Script,
     stage::{Chain, Stage, eventually},
@@ -209,88 +209,31 @@ async fn a_chunk_is_not_pruned_until_the_rounds_that_it_absorbs_have_been_read_b
     assert_eq!(archive(&stage).round(Round(1)).await.unwrap().inbox, inbox);
 }
 
-/// The follower waits for the chunk `missing`, for at least `wait`. Then the archive loses another, and
-/// gets that one back. The follower must not confirm both until it has repaired the other.
-async fn assert_read_back_again(missing: Chunk, wait: Duration, lost: Chunk) {
+/// The first chunk is read back long before its file is due. Then the archive loses it.
+#[tokio::test]
+async fn a_chunk_that_is_lost_after_it_was_read_back_is_repaired_before_its_file_goes() {
     let (mut stage, mut chain, store) = archiving().await;
-    stage.config.retention = None;
     stage.start();
-    settle_and_absorb(&stage, grow(&mut chain, 70)).await;
-    let whole = add_chunk(&mut chain);
-    stage.serve(0..4, &chain);
-    until_whole(&stage, whole).await;
-    stage.stop();
-    let good = store.peek(Object::Batches(missing)).await;
-    store.poke(Object::Batches(missing), None).await;
-    store.behave(Behaviour::ReadOnly);
-    stage.config.retention = Some(Duration::ZERO);
-    stage.start();
-    let confirmed = async || stage.metric("archive_confirmed_height").await;
-    let until_confirmed = async |height| {
-        eventually("it goes on", async || (confirmed().await >= height).then_some(())).await;
-    };
-    stage.until_status("checked_round", chain.log.last.round().0.into()).await;
-    until_confirmed(missing.first().0 - 1).await;
-    until_more_failures(&stage).await;
-    tokio::time::sleep(wait).await;
-
-    store.poke(Object::Batches(lost), None).await;
-    until_more_failures(&stage).await;
-    store.poke(Object::Batches(missing), good).await;
-    until_confirmed(32).await;
-    for _ in 0..3 {
-        until_more_failures(&stage).await;
+    settle_and_absorb(&stage, grow_large(&mut chain, 8)).await;
+    for _ in 0..2 {
+        add_chunk(&mut chain);
+        settle_and_absorb(&stage, &mut chain).await;
     }
-    assert_eq!(confirmed().await, 32);
-
-    store.behave(Behaviour::Honest);
-    until_confirmed(64).await;
-    assert!(store.peek(Object::Batches(lost)).await.is_some());
-}
-
-#[tokio::test]
-async fn what_was_read_back_behind_a_missing_chunk_is_read_back_again() {
-    assert_read_back_again(Chunk(0), Duration::ZERO, Chunk(1)).await;
-}
-
-#[tokio::test]
-async fn what_is_kept_before_a_chunk_that_was_long_missed_is_read_back_again() {
-    assert_read_back_again(Chunk(1), PruningGate::LONG_MISS, Chunk(0)).await;
-}
-
-/// Unmounts the volume until the follower has noticed. From then on, the archive withholds `lost`.
-/// Then one more chunk falls due, and its last height is returned.
-async fn unmount_and_lose(
-    stage: &Stage,
-    chain: &mut Chain,
-    store: &FaultyStore,
-    lost: Chunk,
-) -> u64 {
-    let marker = stage.config.archive_directory.as_ref().unwrap().join(Archive::MARKER);
-    let contents = fs::read(&marker).unwrap();
-    fs::remove_file(&marker).unwrap();
-    let whole = add_chunk(chain);
-    stage.serve(0..4, chain);
-    until_more_failures(stage).await;
-    store.withhold(Object::Batches(lost));
-    fs::write(marker, contents).unwrap();
-    settle_and_absorb(stage, chain).await;
-    let written = add_chunk(chain);
-    stage.serve(0..4, chain);
-    until_metric(stage, "archive_height", written).await;
-    whole
-}
-
-#[tokio::test]
-async fn what_is_kept_is_read_back_again_after_an_unmount() {
-    let ((mut stage, mut chain, store), volume) = (archiving().await, tempfile::tempdir().unwrap());
-    stage.config.archive_directory = Some(volume.path().into());
-    stage.start();
-    settle_and_absorb(&stage, grow(&mut chain, 40)).await;
     until_metric(&stage, "archive_confirmed_height", 32).await;
-    let whole = unmount_and_lose(&stage, &mut chain, &store, Chunk(0)).await;
-    until_more_failures(&stage).await;
-    assert!(stage.metric("archive_confirmed_height").await < whole);
+    let (lost, good) = (Object::Batches(Chunk(0)), store.peek(Object::Batches(Chunk(0))).await);
+    store.withhold(lost);
+    store.poke(lost, None).await;
+    let end = chain.log.last.height.0 + crate::archive::TWO_FILES;
+    settle_and_absorb(&stage, grow_large(&mut chain, end)).await;
+    add_chunk(&mut chain);
+    settle_and_absorb(&stage, &mut chain).await;
+    until_metric(&stage, "archive_confirmed_height", end).await;
+    // So that the store has had two passes in which to prune.
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    assert!(has_first_file(&stage), "it has pruned the last copy");
+    store.withhold(Object::Epoch(9));
+    until_pruned(&stage).await;
+    assert_eq!(store.peek(lost).await, good);
 }
 
 /// Starts the follower, and returns the chunk that it has pruned in part.
@@ -307,9 +250,12 @@ pub async fn prune_amid_a_chunk(stage: &mut Stage, chain: &mut Chain) -> Chunk {
 
 #[tokio::test]
 async fn a_chunk_that_is_pruned_in_part_is_not_read_back_again() {
-    let ((mut stage, mut chain, store), volume) = (archiving().await, tempfile::tempdir().unwrap());
-    stage.config.archive_directory = Some(volume.path().into());
+    let (mut stage, mut chain, store) = archiving().await;
     let first = prune_amid_a_chunk(&mut stage, &mut chain).await;
-    let whole = unmount_and_lose(&stage, &mut chain, &store, first).await;
+    let whole = add_chunk(&mut chain);
+    store.withhold(Object::Batches(first));
+    settle_and_absorb(&stage, &mut chain).await;
+    add_chunk(&mut chain);
+    stage.serve(0..4, &chain);
     until_metric(&stage, "archive_confirmed_height", whole).await;
 }

@@ -5,14 +5,16 @@ use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
 };
 
-use larkspur_archive::{Access, Archive, Chunk, Location, Object, fixtures::FaultyStore};
-use larkspur_follower::{Begin, Role};
+use larkspur_archive::{Archive, Chunk, Object, fixtures::FaultyStore};
+use larkspur_follower::Role;
 use larkspur_proof::{ClosingProof, Height};
 
 use crate::{
-    archive::{archive, archiving, fill, grow, until_metric, until_whole},
-    archive_losses::damage_at_the_ledger,
-    archive_recovery::wipe,
+    archive::{
+        TWO_FILES, archive, archiving, fill, grow, grow_large, has_first_file, settle_and_absorb,
+        until_metric, until_more_failures, until_pruned, until_whole, use_directory,
+    },
+    archive_recovery::{add_chunk, wipe},
     member::Script,
     stage::{Chain, Stage, eventually},
 };
@@ -89,45 +91,41 @@ async fn a_wiped_follower_gives_up_no_history_that_its_sources_may_yet_supply() 
     until_whole(&stage, 96).await;
 }
 
-/// 0.2.0 left a log, and neither a marker nor a record of one.
 #[tokio::test]
-async fn a_follower_with_a_log_marks_only_a_directory_that_holds_an_archive() {
-    let ((mut stage, mut chain, _), volume) = (keeping().await, tempfile::tempdir().unwrap());
-    stage.serve(0..4, grow(&mut chain, 40));
+async fn a_follower_fills_a_directory_but_prunes_by_it_only_once_it_is_marked() {
+    let ((mut stage, mut chain, _), dir) = (archiving().await, tempfile::tempdir().unwrap());
+    use_directory(&mut stage, dir.path());
     stage.start();
-    until_whole(&stage, 32).await;
-    stage.config.archive_directory = Some(volume.path().into());
-    stage.start();
-    let is_marked = || volume.path().join("mounted").exists();
-    let has_tried = async || is_marked() || stage.metric("archive_failures_total").await > 0;
-    eventually("it looks at the directory", async || has_tried().await.then_some(())).await;
-    assert!(!is_marked());
-
-    fs::create_dir(volume.path().join("headers")).unwrap();
-    stage.serve(0..4, grow(&mut chain, 64));
-    until_whole(&stage, 64).await;
-    assert!(is_marked());
+    settle_and_absorb(&stage, grow_large(&mut chain, TWO_FILES)).await;
+    let whole = add_chunk(&mut chain);
+    stage.serve(0..4, &chain);
+    until_whole(&stage, whole).await;
+    until_more_failures(&stage).await;
+    assert!(has_first_file(&stage) && !dir.path().join(Archive::MARKER).exists());
+    assert_eq!(stage.metric("archive_confirmed_height").await, 0);
+    larkspur_archive::mark(dir.path()).unwrap();
+    until_pruned(&stage).await;
 }
 
 #[tokio::test]
-async fn a_wiped_follower_begins_no_archive_in_an_empty_directory_once_the_log_is_pruned() {
-    let ((mut stage, mut chain, store), volume) = (keeping().await, tempfile::tempdir().unwrap());
-    stage.config.archive_directory = Some(volume.path().into());
-    // As a write that raced with the unmount leaves it.
-    let stray = volume.path().join(Object::Headers(Chunk(1)).to_string());
-    fs::create_dir_all(stray.parent().unwrap()).and_then(|()| fs::write(stray, "")).unwrap();
-    let batches = grow(&mut chain, 70).batches.clone();
-    stage.script(0..4, Script { chain: batches, pruned: 32, withholds: true, ..Script::default() });
+async fn a_wiped_follower_marks_nothing_under_a_mount_point_and_goes_on_with_the_true_archive() {
+    let ((mut stage, mut chain, _), dir) = (keeping().await, tempfile::tempdir().unwrap());
+    let [path, volume, hidden] = ["archive", "volume", "hidden"].map(|it| dir.path().join(it));
+    larkspur_archive::mark(&path).unwrap();
+    use_directory(&mut stage, &path);
+    stage.serve(0..4, grow(&mut chain, 32));
     stage.start();
-    let marker = volume.path().join("mounted");
-    let has_tried = async || marker.exists() || stage.metric("archive_failures_total").await > 0;
-    eventually("it looks at the directory", async || has_tried().await.then_some(())).await;
-    assert!(!marker.exists() && store.peek(Object::Batches(Chunk(1))).await.is_none());
+    until_whole(&stage, 32).await;
 
-    fill(archive(&stage), &chain).await;
-    fs::write(marker, "").unwrap();
+    wipe(&mut stage);
+    fs::rename(&path, &volume).and_then(|()| fs::create_dir(&path)).unwrap();
     stage.serve(0..4, grow(&mut chain, 96));
+    stage.start();
     until_whole(&stage, 96).await;
+    assert!(!archive(&stage).is_present().await.unwrap(), "nodes would prune by it");
+    fs::rename(&path, hidden).and_then(|()| fs::rename(volume, &path)).unwrap();
+    stage.serve(0..4, grow(&mut chain, 128));
+    until_whole(&stage, 128).await;
 }
 
 #[tokio::test]
@@ -163,9 +161,8 @@ async fn an_archive_of_what_is_settled_is_not_behind_before_a_chunk_is_settled()
 async fn a_wiped_follower_finds_its_start_in_an_archive_that_is_mounted_late() {
     let ((mut stage, mut chain, _), dir) = (keeping().await, tempfile::tempdir().unwrap());
     let [path, volume] = ["archive", "volume"].map(|it| dir.path().join(it));
-    let store = Location::Directory(path.clone()).open(Access::Write, |_| None).unwrap();
-    stage.config.archive = Some(Archive::new(store, stage.committee.clone()));
-    stage.config.archive_directory = Some(path.clone());
+    larkspur_archive::mark(&path).unwrap();
+    use_directory(&mut stage, &path);
     fill(archive(&stage), grow(&mut chain, 100)).await;
     fs::remove_file(path.join(Object::Batches(Chunk(0)).to_string())).unwrap();
     fs::rename(&path, &volume).and_then(|()| fs::create_dir(&path)).unwrap();
@@ -177,95 +174,4 @@ async fn a_wiped_follower_finds_its_start_in_an_archive_that_is_mounted_late() {
     fs::rename(volume, path).unwrap();
     stage.until_height(Height(100)).await;
     assert_eq!(stage.status().await["oldest_height"], 33);
-}
-
-#[tokio::test]
-async fn a_follower_dates_a_new_archive_by_the_ledgers_newest_round() {
-    let ((mut stage, mut chain, _), volume) = (keeping().await, tempfile::tempdir().unwrap());
-    stage.config.archive_directory = Some(volume.path().into());
-    stage.settle(grow(&mut chain, 32)).await;
-    let newest = async |stage: &Stage| {
-        stage.ledger.status().await.unwrap().final_round.unwrap().header.round.0
-    };
-    let before = newest(&stage).await;
-    stage.serve(0..4, &chain);
-    let path = volume.path().join("mounted");
-    // A ledger that stalls for seconds rightly leaves a marker without a date.
-    let dated = async || {
-        stage.start();
-        let marker = eventually("a marker", async || fs::read_to_string(&path).ok()).await;
-        wipe(&mut stage);
-        fs::remove_file(&path).unwrap();
-        Some(marker.trim().split_once(' ')?.1.parse().unwrap())
-    };
-    let round = eventually("a marker with a date", dated).await;
-    assert!((before..=newest(&stage).await).contains(&round));
-}
-
-#[tokio::test]
-async fn a_follower_that_was_killed_before_it_made_its_archive_makes_it_at_its_next_start() {
-    let ((mut stage, mut chain, _), volume) = (keeping().await, tempfile::tempdir().unwrap());
-    stage.config.archive_directory = Some(volume.path().into());
-    let marker = volume.path().join("mounted");
-    stage.serve(0..4, grow(&mut chain, 8));
-    stage.start();
-    stage.until_height(Height(8)).await;
-    eventually("a marker", async || marker.exists().then_some(())).await;
-    stage.stop();
-    // As it is while it waits for the marker's date.
-    fs::remove_file(&marker).unwrap();
-    fs::write(stage.watcher_file("archive-marker"), "").unwrap();
-    stage.start();
-    let has_failed = async || stage.metric("archive_failures_total").await > 0;
-    eventually("it looks", async || (marker.exists() || has_failed().await).then_some(())).await;
-    assert!(marker.exists(), "it takes its new archive for one that is not mounted");
-}
-
-#[tokio::test]
-async fn so_does_one_that_stored_batches_before_it_had_seen_the_archives_directory() {
-    let ((mut stage, mut chain, _), dir) = (keeping().await, tempfile::tempdir().unwrap());
-    let volume = dir.path().join("volume");
-    stage.config.archive_directory = Some(volume.clone());
-    // So the archiver gets nowhere in the first run, as if it had been slow to start.
-    fs::write(&volume, "").unwrap();
-    stage.serve(0..4, grow(&mut chain, 8));
-    stage.start();
-    until_metric(&stage, "height", 8).await;
-    stage.stop();
-    fs::remove_file(&volume).and_then(|()| fs::create_dir(&volume)).unwrap();
-    stage.start();
-    let is_marked = || volume.join("mounted").exists();
-    let has_tried = async || is_marked() || stage.metric("archive_failures_total").await > 0;
-    eventually("it looks at the directory", async || has_tried().await.then_some(())).await;
-    assert!(is_marked(), "it takes its new archive for one that is not mounted");
-}
-
-#[tokio::test]
-async fn a_stray_chunk_never_becomes_the_operators_word() {
-    let ((mut stage, mut chain, _), volume) = (keeping().await, tempfile::tempdir().unwrap());
-    stage.config.archive_directory = Some(volume.path().into());
-    stage.config.begin = Begin::Settled;
-    let stray = volume.path().join(Object::Headers(Chunk(1)).to_string());
-    fs::create_dir_all(stray.parent().unwrap()).and_then(|()| fs::write(stray, "")).unwrap();
-    let marker = volume.path().join("mounted");
-    let has_tried = async |stage: &Stage| {
-        (marker.exists() || stage.metric("archive_failures_total").await > 0).then_some(())
-    };
-    // Nobody has the first batch.
-    stage.settle(grow(&mut chain, 70)).await;
-    damage_at_the_ledger(&stage, chain.batches[0].entries.transactions()[0].bytes());
-    stage.script(0..4, Script { chain: chain.batches, pruned: 32, ..Script::default() });
-    for start in 0..2 {
-        stage.start();
-        stage.until_height(Height(70)).await;
-        eventually("it looks at the directory", async || has_tried(&stage).await).await;
-        assert!(!marker.exists(), "start {start} takes a stray chunk for an archive");
-    }
-
-    // Now it cannot be told from a follower of 0.2.0.
-    stage.stop();
-    _ = fs::remove_file(stage.watcher_file("archive-marker"));
-    stage.start();
-    let written = eventually("a marker", async || fs::read_to_string(&marker).ok()).await;
-    assert!(written.starts_with("upgraded-") && !written.contains(' '), "{written:?}");
 }

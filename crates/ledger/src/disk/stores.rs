@@ -2,7 +2,7 @@
 
 use std::thread;
 
-use larkspur_archive::Unneeded;
+use larkspur_archive::PruningGate;
 use larkspur_chain::{IdIndex, Record, Source, UncertifiedBatch, Write};
 use larkspur_proof::{Batch, Height, TxId, codec::Codec};
 use larkspur_store::{Error, Ids, Reader, Repairer, Store, Trees, Writer};
@@ -84,17 +84,14 @@ impl Stores {
         self.0.each_ref().map(|copy| copy.reader.heights().map_or(Height(1), |it| *it.start()))
     }
 
-    /// Lets both prune these batches, and then forget their ids that expire before `forget_before_ms`.
-    /// Does not block.
-    pub(crate) fn prune(&self, unneeded: Unneeded, forget_before_ms: u64) {
-        for copy in &self.0 {
-            copy.reader.prune(
-                unneeded.settled,
-                unneeded.before_log_time_ms,
-                unneeded.before_expiry_ms,
-            );
-            copy.ids.may_forget_before(forget_before_ms.min(unneeded.before_expiry_ms));
-        }
+    /// The gate by which both are pruned.
+    pub(crate) fn gate(&self) -> PruningGate {
+        PruningGate::new(self.0.iter().map(|copy| copy.reader.clone()))
+    }
+
+    /// Lets them forget the ids of pruned batches that expire before this. Does not block.
+    pub(crate) fn may_forget_before(&self, expiry_ms: u64) {
+        self.0.iter().for_each(|copy| copy.ids.may_forget_before(expiry_ms));
     }
 
     /// How many batches await repair, in the store that lacks more. Does not block.

@@ -9,7 +9,7 @@ use std::{
 
 use futures::{FutureExt, future::BoxFuture};
 use larkspur_api::{Code, Refusal, server::Connection};
-use larkspur_archive::{Chunk, PruningGate, Retention, Unneeded};
+use larkspur_archive::{Checks, Keeper, PruningGate, Retention, Unneeded};
 use larkspur_chain::{ChainState, HistoryBound};
 use larkspur_proof::{Batch, Digest, Header, Height, TxId};
 use tokio::{task::spawn_blocking, time::sleep};
@@ -32,42 +32,31 @@ impl Ledger {
     /// It never ends. The ledger reads every chunk whole, as members may have pruned theirs long ago.
     pub(super) fn prune(self: &Arc<Self>, pruning: Option<Pruning>) -> BoxFuture<'static, ()> {
         let Some(Pruning { copies, retention_seconds }) = pruning else { return pending().boxed() };
-        let (ledger, gate, stores) = (self.clone(), self.gate(), self.batches.stores.clone());
-        // Each chunk of which either store has pruned anything has been confirmed. Nobody
-        // could write such a chunk again, so to check it anew could only stop pruning for good.
-        let oldest = move || {
-            let [first, second] = stores.oldest();
-            Chunk((first.max(second).0 - 1).div_ceil(Chunk::LEN)).first()
-        };
+        let (ledger, gate) = (self.clone(), self.batches.stores.gate());
         let batches = self.batches.clone();
-        let header = move |height| {
+        let own_header = move |height| {
             let batches = batches.clone();
             spawn_blocking(move || batches.header(height).ok()).map(|it| it.ok().flatten())
         };
         let prune = async move {
-            let confirm = gate.run((&ledger.archives, copies.get()), oldest, header, |_| true);
-            tokio::join!(confirm, ledger.release_unneeded(&gate, retention_seconds));
+            let (archives, copies) = (&ledger.archives, copies.get());
+            let prove = gate.run(Checks { archives, copies, own_header, reads_whole: |_| true });
+            tokio::join!(prove, ledger.release_unneeded(&gate, retention_seconds));
         };
         prune.boxed()
     }
 
-    pub(super) fn gate(&self) -> PruningGate {
-        let (stores, rounds, tip) =
-            (self.batches.stores.clone(), self.rounds.clone(), self.tip.clone());
-        PruningGate::new(true, move |unneeded| {
-            // The ids outlast their batches, as a round that is yet to be absorbed may repeat one (G5).
-            let absorbed = Some(tip.borrow().settled_head().round).filter(|it| it.0 > 0);
-            let absorbed = absorbed.and_then(|round| rounds.get(round).ok());
-            stores.prune(unneeded, absorbed.map_or(0, |it| it.header.closed_ms));
-        })
+    fn release(&self, gate: &PruningGate, unneeded: Unneeded) {
+        gate.release(unneeded);
+        // The ids outlast their batches, as a round that is yet to be absorbed may repeat one (G5).
+        let absorbed = Some(self.tip.borrow().settled_head().round).filter(|it| it.0 > 0);
+        let absorbed = absorbed.and_then(|round| self.rounds.get(round).ok());
+        let absorbed_ms = absorbed.map_or(0, |it| it.header.closed_ms);
+        self.batches.stores.may_forget_before(absorbed_ms.min(unneeded.before_expiry_ms));
     }
 
     /// It never ends.
-    pub(super) async fn release_unneeded(
-        self: &Arc<Self>,
-        gate: &PruningGate,
-        retention_seconds: u64,
-    ) {
+    async fn release_unneeded(self: &Arc<Self>, gate: &PruningGate, retention_seconds: u64) {
         let mut retention = Retention::new(retention_seconds, self.min_free_disk_bytes);
         loop {
             let ledger = self.clone();
@@ -78,7 +67,7 @@ impl Ledger {
             retention = updated;
             self.archives.adopt(&self.committees());
             self.metrics.awaited_height.store(gate.awaited().0, Relaxed);
-            unneeded.into_iter().flatten().for_each(|unneeded| gate.release(unneeded));
+            unneeded.into_iter().flatten().for_each(|unneeded| self.release(gate, unneeded));
             sleep(PERIOD).await;
         }
     }
@@ -107,6 +96,8 @@ impl Ledger {
             settled: tip.settled_height(),
             before_log_time_ms: bound.log_time_ms().min(closed_ms.saturating_sub(kept_ms)),
             before_expiry_ms: closed_ms,
+            keeper: Keeper::Archives,
+            is_urgent: retention.is_yielding(),
         }))
     }
 

@@ -1014,7 +1014,7 @@ async fn a_slot_is_void_though_the_batch_of_its_transaction_has_been_pruned() {
     ledger.stop();
     let (path, committee) = (ledger.file("data-mirror/batches"), ledger.fixture.committee.clone());
     let store = Store::open(path, committee, Default::default()).unwrap();
-    store.reader.prune(Height(3), u64::MAX, u64::MAX);
+    store.reader.prune_unproved(Height(3), u64::MAX, u64::MAX);
     eventually("it prunes", async || *store.reader.heights().unwrap().start() > Height(1)).await;
     drop(store);
     fs::remove_dir_all(ledger.file("data")).unwrap();
@@ -1038,7 +1038,7 @@ async fn an_old_directory_of_a_pruning_ledger_needs_no_room_for_two_stores() {
     }
     let committee = ledger.fixture.committee.clone();
     let store = Store::open(ledger.file("data/batches"), committee, Default::default()).unwrap();
-    store.reader.prune(Height(3), u64::MAX, u64::MAX);
+    store.reader.prune_unproved(Height(3), u64::MAX, u64::MAX);
     eventually("it prunes", async || *store.reader.heights().unwrap().start() > Height(2)).await;
     drop(store);
     old.unwrap().put_back_only(&mut ledger, "data-mirror");
@@ -1060,7 +1060,7 @@ async fn a_start_that_was_killed_while_it_deleted_a_pruned_store_can_be_repeated
     }
     let committee = ledger.fixture.committee.clone();
     let store = Store::open(ledger.file("data/batches"), committee, Default::default()).unwrap();
-    store.reader.prune(Height(5), u64::MAX, u64::MAX);
+    store.reader.prune_unproved(Height(5), u64::MAX, u64::MAX);
     eventually("it prunes", async || *store.reader.heights().unwrap().start() > Height(4)).await;
     drop(store);
     copies[2].put_back_only(&mut ledger, "data-mirror");

@@ -161,7 +161,7 @@ async fn a_new_position_is_found_while_old_batches_are_pruned() {
         let newest = rig.certify(&new).header().first;
         let (reader, client) = (rig.store.reader.clone(), rig.client());
         let kept = reader.heights().unwrap();
-        reader.prune(*kept.end(), u64::MAX, u64::MAX);
+        reader.prune_unproved(*kept.end(), u64::MAX, u64::MAX);
         let ask = async || {
             let by = Some(By::Position(newest.into()));
             if let Err(status) = client.clone().lookup(v1::LookupRequest { by }).await {
@@ -174,7 +174,7 @@ async fn a_new_position_is_found_while_old_batches_are_pruned() {
             }
         })
         .await;
-        reader.prune(Height(0), 0, 0);
+        reader.prune_unproved(Height(0), 0, 0);
     }
 }
 
@@ -188,7 +188,7 @@ async fn a_transaction_whose_batch_is_pruned_is_said_to_have_a_position() {
     (0..8).for_each(|_| rig.fill_a_file());
     rig.pass_ms(10_000).await;
     let reader = rig.store.reader.clone();
-    reader.prune(*reader.heights().unwrap().end(), u64::MAX, u64::MAX);
+    reader.prune_unproved(*reader.heights().unwrap().end(), u64::MAX, u64::MAX);
     let is_gone = async || lookup(&rig, position(0, 0)).await == Err(Code::Pruned);
     crate::rig::until(is_gone).await;
     assert!(*reader.heights().unwrap().start() > height);

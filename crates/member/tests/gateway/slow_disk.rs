@@ -17,7 +17,7 @@ async fn with_an_old_id() -> (Rig, Transaction) {
     (0..8).for_each(|_| rig.fill_a_file());
     rig.pass_ms(10_000).await;
     let reader = rig.store.reader.clone();
-    reader.prune(*reader.heights().unwrap().end(), u64::MAX, u64::MAX);
+    reader.prune_unproved(*reader.heights().unwrap().end(), u64::MAX, u64::MAX);
     until(async || *reader.heights().unwrap().start() > height).await;
     (rig, old)
 }

@@ -149,7 +149,7 @@ fn a_damaged_batch_stops_nothing_else_and_its_repair_lasts_until_it_is_pruned() 
     drop((store, repairer));
     let store = disk.open();
     assert_eq!(read_all(&store, 0), 0);
-    store.reader.prune(Height(20), u64::MAX, u64::MAX);
+    store.reader.prune_unproved(Height(20), u64::MAX, u64::MAX);
     drop(store);
     assert!(disk.files(".batch").is_empty());
 }
@@ -240,7 +240,7 @@ fn an_owner_that_needs_only_the_header_keeps_a_damaged_newest_batch() {
 #[test]
 fn a_log_that_ends_before_what_its_pruning_relied_on_says_how_far_to_fetch() {
     let disk = Disk::with(&CHAIN);
-    disk.open().reader.prune(Height(40), 11_000, u64::MAX);
+    disk.open().reader.prune_unproved(Height(40), 11_000, u64::MAX);
     disk.files(".log").iter().rev().take(6).for_each(|path| fs::remove_file(path).unwrap());
     let store = disk.open();
     assert!(store.reader.heights().unwrap().end().0 < 40);

@@ -168,7 +168,7 @@ mod full_disk {
         let disk = Disk::with(&CHAIN);
         let mut store = disk.open();
         wait_until(|| symlink("/dev/full", disk.file("manifest.next")).is_ok());
-        store.reader.prune(Height(40), u64::MAX, u64::MAX);
+        store.reader.prune_unproved(Height(40), u64::MAX, u64::MAX);
         assert!(matches!(commit_until_it_fails(&mut store), Error::Full(_)));
         drop(store);
         assert!(!disk.file("manifest.next").exists());

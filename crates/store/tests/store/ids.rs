@@ -90,7 +90,7 @@ fn a_forced_id_joins_a_flushed_second_and_a_void_slot_changes_nothing() {
 
     let mut store = disk.open();
     append(&mut store, &idle(&mut log, 10));
-    store.reader.prune(log.last.height, u64::MAX, u64::MAX);
+    store.reader.prune_unproved(log.last.height, u64::MAX, u64::MAX);
     drop(store);
     let mut store = disk.open();
     assert_eq!(store.reader.batch(Height(12)).unwrap(), None);
@@ -126,7 +126,7 @@ fn ids_go_only_when_permission_to_forget_is_durable_and_their_batches_are_pruned
     assert_known(&mut disk.open(), &batches);
 
     let store = disk.open();
-    store.reader.prune(Height(11), u64::MAX, u64::MAX);
+    store.reader.prune_unproved(Height(11), u64::MAX, u64::MAX);
     store.ids.may_forget_before(10_000);
     drop(store);
     let mut store = disk.open();
@@ -151,7 +151,7 @@ fn ids_go_only_when_permission_to_forget_is_durable_and_their_batches_are_pruned
 fn ids_go_though_every_commit_is_followed_by_new_permission_to_forget() {
     let (disk, mut log, _) = flushed();
     let mut store = disk.open();
-    store.reader.prune(Height(11), u64::MAX, u64::MAX);
+    store.reader.prune_unproved(Height(11), u64::MAX, u64::MAX);
     wait_until(|| {
         let log_time_ms = log.last.log_time_ms + 1;
         let batch = log.append(log_time_ms, vec![transaction(log_time_ms, u64::MAX)]);
@@ -188,7 +188,7 @@ fn a_run_whose_batches_are_partly_pruned_is_rebuilt_from_the_rest() {
     let disk = Disk::new();
     let options = Options { run_ids: 100, ..options() };
     append(&mut Store::open(disk.path(), FIXTURE.committee.clone(), options).unwrap(), &CHAIN);
-    disk.open().reader.prune(Height(10), u64::MAX, u64::MAX);
+    disk.open().reader.prune_unproved(Height(10), u64::MAX, u64::MAX);
     damage_runs(&disk);
     let mut store = disk.open();
     assert_known(&mut store, &CHAIN[10..]);
@@ -256,11 +256,11 @@ fn a_member_does_not_wait_for_a_damaged_batch_whose_ids_may_be_forgotten() {
     assert!(store.ids.claim(old.id(), 2).is_err(), "it denies an id that it cannot read");
 
     // Pruning waits only while one of those ids could be claimed again.
-    store.reader.prune(Height(20), u64::MAX, 5_999);
+    store.reader.prune_unproved(Height(20), u64::MAX, 5_999);
     drop(store);
     let store = disk.open();
     assert_eq!(*store.reader.heights().unwrap().start(), Height(1));
-    store.reader.prune(Height(20), u64::MAX, 6_000);
+    store.reader.prune_unproved(Height(20), u64::MAX, 6_000);
     wait_until(|| store.ids.is_complete());
     assert!(*store.reader.heights().unwrap().start() > Height(1));
     assert_eq!(store.writer.repairer().missing_batches(), 0);
@@ -321,7 +321,7 @@ fn no_mix_of_damage_and_pruning_hides_an_id_that_can_still_be_claimed() {
             closed_ms = rng.random_range(closed_ms..=end as u64 * 1_000);
             store.ids.may_forget_before(closed_ms);
             if rng.random_bool(0.5) {
-                store.reader.prune(Height(end as u64), u64::MAX, closed_ms);
+                store.reader.prune_unproved(Height(end as u64), u64::MAX, closed_ms);
             }
             let oldest = || *store.reader.heights().unwrap().start();
             for batch in written {

@@ -126,7 +126,7 @@ fn a_safety_file_that_turns_up_after_it_was_lost_is_not_used() {
 fn a_stale_copy_of_the_manifest_does_not_bring_back_what_was_pruned() {
     let disk = Disk::with(&CHAIN);
     let stale = fs::read(disk.file("manifest")).unwrap();
-    disk.open().reader.prune(Height(20), u64::MAX, u64::MAX);
+    disk.open().reader.prune_unproved(Height(20), u64::MAX, u64::MAX);
     let heights = disk.open().reader.heights();
     fs::write(disk.file("manifest"), stale).unwrap();
     assert_eq!(disk.open().reader.heights(), heights);
@@ -137,7 +137,7 @@ fn another_stores_log_file_is_kept_though_its_number_is_pruned() {
     let [disk, other] = [(); 2].map(|()| Disk::with(&CHAIN));
     let path = disk.files(".log").remove(0);
     let [own, foreign] = [&path, &other.files(".log")[0]].map(|it| fs::read(it).unwrap());
-    disk.open().reader.prune(Height(20), u64::MAX, u64::MAX);
+    disk.open().reader.prune_unproved(Height(20), u64::MAX, u64::MAX);
     assert!(!path.exists());
     for (bytes, is_kept) in [(own, false), (foreign, true)] {
         fs::write(&path, &bytes).unwrap();

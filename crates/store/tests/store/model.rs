@@ -151,14 +151,14 @@ pub fn play(history: &[Commit]) -> Played {
         }
         if commit.prune_first {
             model.settled = model.certified;
-            store.reader.prune(Height(model.settled as u64), u64::MAX, u64::MAX);
+            store.reader.prune_unproved(Height(model.settled as u64), u64::MAX, u64::MAX);
         }
         if number < history.len() {
             model.commit(&mut store, &commit.steps, commit.state_bytes);
         }
     }
     // The last commit may later be torn, so no pruning may rely on it, as none could in a crash.
-    store.reader.prune(Height(0), 0, 0);
+    store.reader.prune_unproved(Height(0), 0, 0);
     let before = model.clone();
     let [safety_before, end_note_before] =
         ["safety.0", "log.end"].map(|name| fs::read(disk.file(name)).unwrap());

@@ -308,7 +308,7 @@ fn a_running_store_notices_that_a_file_of_later_parts_is_gone() {
 fn pruning_takes_later_parts_with_their_batches_and_no_sooner() {
     let disk = Disk::new();
     let (mut model, store) = Model::usual(|| open(&disk));
-    store.reader.prune(Height(5), u64::MAX, u64::MAX);
+    store.reader.prune_unproved(Height(5), u64::MAX, u64::MAX);
     drop(store);
     let mut store = open(&disk);
     assert!((2..=6).contains(&store.reader.heights().unwrap().start().0));

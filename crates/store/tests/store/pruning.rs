@@ -9,7 +9,7 @@ use crate::support::*;
 
 /// Prunes, restarts, and checks that all that is left can be read. Returns the first height.
 fn prune(disk: &Disk, settled: u64, retain_from_log_time_ms: u64) -> u64 {
-    disk.open().reader.prune(Height(settled), retain_from_log_time_ms, u64::MAX);
+    disk.open().reader.prune_unproved(Height(settled), retain_from_log_time_ms, u64::MAX);
     let reader = disk.open().reader;
     let heights = reader.heights().unwrap();
     for height in heights.start().0..=heights.end().0 {
@@ -37,7 +37,7 @@ fn only_what_is_both_settled_and_old_goes() {
 fn pruning_by_a_batch_beyond_the_log_forbids_deriving_up_to_it() {
     let disk = Disk::with(&CHAIN[..20]);
     let store = disk.open();
-    store.reader.prune(Height(30), u64::MAX, u64::MAX);
+    store.reader.prune_unproved(Height(30), u64::MAX, u64::MAX);
     assert_eq!(larkspur_chain::IdIndex::floor(&store.ids), Height(30));
     drop(store);
     let store = disk.open();
@@ -90,7 +90,7 @@ fn a_reader_that_races_with_pruning_sees_no_damage() {
         let writing = scope.spawn(|| {
             for batch in CHAIN.chunks(1) {
                 append(&mut store, batch);
-                store.reader.prune(batch[0].header().height, u64::MAX, u64::MAX);
+                store.reader.prune_unproved(batch[0].header().height, u64::MAX, u64::MAX);
             }
             wait_until(|| store.reader.heights().unwrap().start().0 > 30);
         });
@@ -108,6 +108,6 @@ fn a_batch_stays_while_its_expired_ids_must_still_be_answered_for() {
     let mut log = FIXTURE.log();
     let batch = |height| log.append(height * 1000, vec![transaction(height, height * 1000)]);
     let disk = Disk::with(&(1..=30).map(batch).collect::<Vec<_>>());
-    disk.open().reader.prune(Height(30), u64::MAX, 12_000);
+    disk.open().reader.prune_unproved(Height(30), u64::MAX, 12_000);
     assert!((10..=12).contains(&disk.open().reader.heights().unwrap().start().0));
 }

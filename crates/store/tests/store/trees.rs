@@ -151,7 +151,7 @@ fn a_batch_may_span_two_files_and_a_file_goes_with_its_last_batch() {
     assert_eq!((disk.files(".trees").len(), proved(&trees, &batches[1])), (2, 70));
 
     store.ids.may_forget_before(6_000);
-    store.reader.prune(Height(12), 6_000, 6_000);
+    store.reader.prune_unproved(Height(12), 6_000, 6_000);
     wait_until(|| disk.files(".trees").len() == 1);
     assert_eq!((proved(&trees, &batches[1]), proved(&trees, &batches[6])), (0, 70));
 }

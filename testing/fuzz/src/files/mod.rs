@@ -104,7 +104,9 @@ fn read_back(store: &Store, deceived: bool) -> bool {
         is_whole &= answers == [Some(true); 4];
     }
     _ = reader.heights().map(|heights| reader.batch(*heights.end()));
-    reader.prune(Height(3), u64::MAX, u64::MAX);
+    reader.release(Height(3), u64::MAX, u64::MAX);
+    #[expect(clippy::disallowed_methods, reason = "nobody needs these batches")]
+    reader.prune(&larkspur_store::Proof::new(Height(0)..=Height(u64::MAX)));
     is_whole
 }
 

@@ -84,6 +84,7 @@ async fn what_an_archive_acknowledged_and_then_lost_or_changed_under_load_is_wri
     let mut stage = Stage::start(options).await;
     let (paying, node) = (stage.till.keep_paying(), chain(&stage).url());
     let dir = &stage.cluster.layout().dir().to_owned();
+    larkspur_archive::mark(&dir.join("second")).unwrap();
     let flags = format!("--data own --archive second --retention-seconds 1 --ethereum-url {node}");
     let follower = start_follower(&stage, &flags).await.0;
     let pid = Pid::from_raw(follower.id().unwrap().cast_signed()).unwrap();

@@ -1,36 +1,13 @@
 //! Open bugs of the archive that a follower writes.
 
-use std::fs;
-
-use larkspur_archive::{Access, Archive, Chunk, Location, Object};
+use larkspur_archive::{Chunk, Object};
 
 use crate::{
-    archive::{archiving, grow, settle_and_absorb, until_metric, until_more_failures, until_whole},
-    archive_recovery::{add_chunk, prune_amid_a_chunk, wipe},
+    archive::{archiving, grow, settle_and_absorb, until_metric, until_whole},
+    archive_recovery::{add_chunk, prune_amid_a_chunk},
     archive_start::with_a_lost_closing_batch,
     stage::eventually,
 };
-
-#[tokio::test]
-#[should_panic(expected = "it writes a new archive under the mount point")]
-async fn known_issue_a_wiped_follower_makes_an_archive_that_is_not_mounted_anew() {
-    let dir = tempfile::tempdir().unwrap();
-    let ((mut stage, mut chain, _), path) = (archiving().await, dir.path().join("archive"));
-    let store = Location::Directory(path.clone()).open(Access::Write, |_| None).unwrap();
-    stage.config.archive = Some(Archive::new(store, stage.committee.clone()));
-    stage.config.archive_directory = Some(path.clone());
-    stage.serve(0..4, grow(&mut chain, 32));
-    stage.start();
-    until_whole(&stage, 32).await;
-
-    wipe(&mut stage);
-    fs::rename(&path, dir.path().join("volume")).and_then(|()| fs::create_dir(&path)).unwrap();
-    stage.start();
-    tokio::select! {
-        () = until_more_failures(&stage) => {}
-        _ = until_whole(&stage, 32) => panic!("it writes a new archive under the mount point"),
-    }
-}
 
 #[tokio::test]
 async fn the_alerts_cover_an_archive_that_a_watcher_writes() {

@@ -70,6 +70,7 @@ async fn the_named_follower_that_misses_a_change_finds_the_committee() {
     let (layout, mut watch) = (stage.cluster.layout(), Command::new(BINARY));
     watch.args("watch --committee committee.json --data other --listen 127.0.0.1:0".split(' '));
     watch.args(["--ethereum-url", &chain(&stage).url(), "--ethereum-key"]).arg(layout.ledger_key());
+    larkspur_archive::mark(&layout.dir().join("second")).unwrap();
     watch.args(["--archive", "second"]).current_dir(layout.dir());
     let mut other = watch.stdout(Stdio::null()).kill_on_drop(true).spawn().unwrap();
     let _paying = stage.till.keep_paying();
