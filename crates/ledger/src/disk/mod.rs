@@ -6,6 +6,7 @@
 //! | `forced` | forced transactions | the other directory has it |
 //! | `rounds` | final rounds | the other directory has it |
 //! | `batches/` | posted batches, the index of their ids, and the commit point | the other directory has it, and posters have recent batches |
+//! | `recent/` | new batches, while the `batches/` beside it is still being filled | the other directory has them |
 //! | `last-certificate` | the certificate of the last posted batch, and is overwritten | the other directory has it, and so does `batches/` |
 //! | `closing-proofs` | those of the posted epochs, once there is one, and is replaced | the other directory has it, and so do members and followers |
 //! | `repeats` | pruned positions that an unabsorbed round repeats, once there is one, and is replaced | the other directory has it |
@@ -14,13 +15,14 @@
 //! | `header-tree` | the Merkle tree of posted headers, in the first directory only | it is rebuilt from the headers |
 //!
 //! `docs/spec/ledger.md` has the argument that nothing acknowledged is lost. To audit it, read
-//! [`Disk::sync`], `mirror.rs`, `open.rs`, `interrupted.rs` and `restore.rs`.
+//! [`Disk::sync`], `mirror.rs`, `open.rs`, `interrupted.rs`, `restore.rs` and `filling.rs`.
 
 mod backup;
 mod batches;
 mod closing_proofs;
 mod commit_point;
 mod directories;
+mod filling;
 mod header_repair;
 mod header_tree;
 mod interrupted;
@@ -34,6 +36,7 @@ mod mixed_pair;
 mod noted_on;
 mod open;
 mod pairing;
+mod recent;
 mod recovery;
 mod repeats;
 mod restore;

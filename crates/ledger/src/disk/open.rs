@@ -10,13 +10,14 @@ use super::{
     At, BatchWriter, CommitPoint, Directories, Disk, DiskError, Rounds, STORE, Scrubber,
     SmallFiles,
     batches::{HEADER_BYTES, HeaderRecord},
+    filling::Filler,
     header_repair,
     header_tree::HeaderTree,
     interrupted,
     label::{Kind, Label, LedgerId},
     last_copy::{LastCopies, Origin, are_others_lost},
     mirror::Mirror,
-    noted_on, pairing, recovery,
+    noted_on, pairing, recent, recovery,
     repeats::Repeats,
     restore::{self, FoundStore},
     rounds::ROUND_BYTES,
@@ -91,7 +92,7 @@ impl Disk {
         // The newer commit point goes to both directories before any own file is restored. So one
         // whose restore is interrupted ends before its commit point, and cannot start alone.
         let point = saved.unwrap_or(CommitPoint { posted, ..shared });
-        let stores =
+        let (stores, behind) =
             restore::open_stores(stores, &headers, committee, (posted, &point), &last_copies)?;
         if is_new_pair {
             pairing::save(dirs)?;
@@ -127,11 +128,20 @@ impl Disk {
             tree,
             rounds.clone(),
         );
+        let filler = behind
+            .map(|at| Filler::new(batches.writers.clone(), (at, dirs.both()[at].into()), settled));
         batches.commit_later(vec![super::stores::write_of([], &committed)], Vec::new())()?;
+        for (at, dir) in dirs.both().into_iter().enumerate() {
+            recent::repair_from(dir, batches.reader())?;
+            if behind != Some(at) {
+                recent::remove(dir)?;
+            }
+        }
 
         let files = [rounds.rounds.clone(), rounds.forced.clone(), headers];
         let _scrubber =
-            Scrubber::spawn(files, small_files.clone(), batches.reader().clone()).at(&dirs.data)?;
+            Scrubber::spawn(files, small_files.clone(), batches.reader().clone(), filler)
+                .at(&dirs.data)?;
         let (dirs, unsynced_forced) = (dirs.clone(), Vec::new());
         let disk = Self {
             _scrubber,

@@ -11,7 +11,7 @@ use larkspur_store::{Damage, Error, Opening, Options, Outline, Reader, ResumesFr
 use super::{
     CommitPoint, DiskError,
     batches::{HEADER_BYTES, HeaderRecord},
-    last_copy::LastCopies,
+    last_copy::{LastCopies, Origin},
     mirror::Mirror,
     stores::{self, StoreCopy, Stores},
 };
@@ -22,6 +22,8 @@ const SCRUB_BYTES_PER_S: u32 = 64 << 20;
 /// A restore syncs after this many bytes of transactions, or this many batches.
 const COMMIT_BYTES: usize = 8 << 20;
 const COMMIT_BATCHES: usize = 1_024;
+/// A start syncs so many times, which takes about a second. It copies the rest while it serves (G23b).
+const COMMITS_AT_START: usize = 16;
 
 /// A store that has been read and locked, and is not open yet.
 pub(super) struct FoundStore {
@@ -67,17 +69,18 @@ impl FoundStore {
 
 /// Opens both stores so that each ends at `posted`, and saves `point` in each. A store's
 /// height says how far its restore has come, so one that is interrupted continues at the next start.
+/// It also returns which store, if any, it has left behind for a [`super::filling::Filler`].
 pub(super) fn open_stores(
     [first, second]: [FoundStore; 2],
     headers: &Arc<Mirror>,
     committee: &Arc<Committee>,
     (posted, point): (Height, &CommitPoint),
     last_copies: &LastCopies,
-) -> Result<[Store; 2], DiskError> {
+) -> Result<([Store; 2], Option<usize>), DiskError> {
     if first.newest() < second.newest() {
-        let [second, first] =
+        let ([second, first], behind) =
             open_stores([second, first], headers, committee, (posted, point), last_copies)?;
-        return Ok([first, second]);
+        return Ok(([first, second], behind.map(|it| 1 - it)));
     }
     let (source_end, source_path) = (first.newest(), first.path.clone());
     let one_lacks_later_headers = headers.only_copy_at(source_end.0 * HEADER_BYTES)?.is_some();
@@ -103,6 +106,8 @@ pub(super) fn open_stores(
     // A commit point follows its batches in both stores, so no crash leaves a store behind one.
     let is_copy = height < source_end.min(point.posted);
     let mut is_unchecked = last_copies.checks_all;
+    let may_lag = source_end == posted && matches!(last_copies.origin, Origin::LastRun);
+    let mut commits = if may_lag { COMMITS_AT_START } else { usize::MAX };
     // A store passes over a batch only as it is opened, so each gap in the source takes a turn.
     loop {
         while height < posted && intact(&source.reader, height.next())?.is_none() {
@@ -130,9 +135,9 @@ pub(super) fn open_stores(
         {
             last_copies.may_pass_over(&source_path, hole)?;
         }
-        height = append_from(&source.reader, &mut store, (height, posted), point)?;
-        if height == posted {
-            return Ok([source, store]);
+        height = append_from(&source.reader, &mut store, (height, posted), point, &mut commits)?;
+        if height == posted || commits == 0 {
+            return Ok(([source, store], (height < posted).then_some(1)));
         }
         drop(store);
         shorter = FoundStore::read(&path, committee)?;
@@ -172,30 +177,44 @@ fn first_lacking_in_both(store: &Store, source: &Reader) -> Option<Height> {
     wanted.filter(|&height| source.batch(height).is_err()).last()
 }
 
-/// Appends the batches after `height` up to `last`, or until `source` lacks one. Returns the height reached.
+/// Appends the batches after `height` up to `last`, or until `source` lacks one or it has used up its
+/// `commits`. Returns the height reached.
 pub(super) fn append_from(
     source: &Reader,
     store: &mut Store,
     (mut height, last): (Height, Height),
     point: &CommitPoint,
+    commits: &mut usize,
 ) -> Result<Height, DiskError> {
-    loop {
-        let (mut batches, mut bytes) = (Vec::new(), 0);
-        while bytes < COMMIT_BYTES
-            && batches.len() < COMMIT_BATCHES
-            && height < last
-            && let Some(batch) = intact(source, height.next())?
-        {
-            bytes += batch.data_bytes();
-            store.ids.add(batch.header(), &batch.entries);
-            batches.push(batch);
-            height = height.next();
-        }
+    while *commits > 0 {
+        let batches = next_group(source, (height, last))?;
         if batches.is_empty() {
-            return Ok(height);
+            break;
         }
+        batches.iter().for_each(|batch| store.ids.add(batch.header(), &batch.entries));
+        height = height.plus(batches.len() as u64);
         store.writer.commit(&stores::write_of(batches, point))?;
+        *commits -= 1;
     }
+    Ok(height)
+}
+
+/// As many of those batches as one commit takes.
+pub(super) fn next_group(
+    source: &Reader,
+    (mut height, last): (Height, Height),
+) -> Result<Vec<Batch>, DiskError> {
+    let (mut batches, mut bytes) = (Vec::new(), 0);
+    while bytes < COMMIT_BYTES
+        && batches.len() < COMMIT_BATCHES
+        && height < last
+        && let Some(batch) = intact(source, height.next())?
+    {
+        bytes += batch.data_bytes();
+        batches.push(batch);
+        height = height.next();
+    }
+    Ok(batches)
 }
 
 /// `None` if the batch is damaged, lost or beyond the end. A read error is none of those (G20).

@@ -41,7 +41,7 @@ pub(crate) fn rewind(
         // An empty store begins where the other does (G28).
         let oldest = source.heights().filter(|_| newest == Height(0)).map(|it| *it.start());
         let after = oldest.map_or(newest, |it| Height(it.0 - 1));
-        append_from(&source, &mut store, (after, settled), &point)?;
+        append_from(&source, &mut store, (after, settled), &point, &mut { usize::MAX })?;
     }
     Ok(())
 }

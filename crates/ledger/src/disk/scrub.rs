@@ -2,7 +2,7 @@
 //! reads every record of the ledger's own files (G19), and replaces a copy that cannot be read (G24b).
 //! Another reads each new batch back from both stores, and repairs each store from the other (G24).
 //! The stores scrub their older batches. A third restores the copies that have been deleted or cut
-//! short (G24a).
+//! short (G24a). A fourth fills a store that the start has left behind (G23b).
 
 use std::{
     io,
@@ -19,6 +19,7 @@ use larkspur_proof::Height;
 
 use super::{
     Batches, DiskError, SmallFiles,
+    filling::Filler,
     mirror::{FRAME_BYTES, Mirror},
     stores::{Stores, is_full_group},
 };
@@ -45,6 +46,7 @@ impl Scrubber {
         mirrors: [Arc<Mirror>; 3],
         small_files: Arc<SmallFiles>,
         batches: Batches,
+        filler: Option<Filler>,
     ) -> io::Result<Self> {
         let (mut scrubber, posted) = (Self(Vec::new()), batches.posted());
         let watched = mirrors.clone();
@@ -82,6 +84,16 @@ impl Scrubber {
             repair_each_other(&batches, stopped)?;
             pause(BATCH_PAUSE, stopped)
         })?;
+        if let Some(mut filler) = filler {
+            scrubber.repeat("ledger-fill", move |stopped| match filler.step() {
+                Ok(true) => ControlFlow::Break(()),
+                Ok(false) => pause(Duration::ZERO, stopped),
+                Err(error) => {
+                    tracing::error!(%error, "cannot go on copying to the other directory");
+                    pause(FAILURE_PAUSE, stopped)
+                }
+            })?;
+        }
         Ok(scrubber)
     }
 

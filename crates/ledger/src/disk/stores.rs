@@ -1,13 +1,14 @@
 //! Two stores of the same batches, one in each directory. Each repairs the other (G24).
 
-use std::thread;
+use std::sync::Arc;
 
 use larkspur_archive::PruningGate;
 use larkspur_chain::{IdIndex, Record, Source, UncertifiedBatch, Write};
 use larkspur_proof::{Batch, Height, TxId, codec::Codec};
-use larkspur_store::{Error, Ids, Reader, Repairer, Store, Trees, Writer};
+use larkspur_store::{Error, Ids, Reader, Repairer, Store, Trees};
 
-use super::{CommitPoint, DiskError};
+use super::{CommitPoint, DiskError, filling::Lag};
+use crate::poster::Source as _;
 
 /// The most batches, and about the most bytes, that are repaired at once. Each batch takes a thread.
 const REPAIR_BATCHES: usize = 32;
@@ -20,12 +21,14 @@ pub(super) struct StoreCopy {
     pub(super) trees: Trees,
     pub(super) ids: Ids,
     pub(super) repairer: Repairer,
+    pub(super) lag: Arc<Lag>,
 }
 
 impl StoreCopy {
     pub(super) fn of(store: &Store) -> Self {
         let (reader, ids) = (store.reader.clone(), store.ids.clone());
-        Self { trees: Trees::new(&reader), reader, ids, repairer: store.writer.repairer() }
+        let (trees, repairer) = (Trees::new(&reader), store.writer.repairer());
+        Self { trees, reader, ids, repairer, lag: Arc::default() }
     }
 }
 
@@ -37,7 +40,28 @@ impl Stores {
     /// The answer of the first store that has one. A store never answers from damaged data, and a
     /// read that finds damage marks the batch for the scrubber to repair.
     pub(super) fn either<T, E>(&self, read: impl Fn(&StoreCopy) -> Result<T, E>) -> Result<T, E> {
-        read(&self.0[0]).or_else(|_| read(&self.0[1]))
+        match self.0.iter().position(StoreCopy::is_behind) {
+            Some(behind) => read(&self.0[1 - behind]),
+            None => read(&self.0[0]).or_else(|_| read(&self.0[1])),
+        }
+    }
+
+    /// The last height of a store that is still being filled (G23b). Does not block.
+    pub(crate) fn filled_to(&self) -> Option<Height> {
+        self.0.iter().find(|copy| copy.is_behind()).map(|copy| copy.reader.newest())
+    }
+
+    /// How many batches that store has yet to take. Does not block.
+    pub(crate) fn unfilled_batches(&self) -> u64 {
+        let newest = self.0[0].reader.newest().max(self.0[1].reader.newest());
+        self.filled_to().map_or(0, |filled| newest.0.saturating_sub(filled.0).max(1))
+    }
+
+    /// Only the first store keeps trees.
+    pub(super) fn add_trees(&self, batches: &[Batch]) {
+        if let Err(error) = batches.iter().try_for_each(|batch| self.0[0].trees.add(batch)) {
+            tracing::debug!(%error, "cannot store trees: look-ups will read whole batches");
+        }
     }
 
     /// The running index of `id`, or `None` if it has none or could only be in a batch after `settled`
@@ -47,7 +71,9 @@ impl Stores {
         id: &TxId,
         settled: Height,
     ) -> Result<Option<u64>, DiskError> {
-        let has_settled = |copy: &StoreCopy| copy.repairer.wanted(settled.next(), 1).is_none();
+        let has_settled = |copy: &StoreCopy| {
+            !copy.is_behind() && copy.repairer.wanted(settled.next(), 1).is_none()
+        };
         let is_decided = self.0.iter().any(has_settled);
         match self.either(|it| it.ids.get(id)) {
             Err(Error::Damaged(_)) if is_decided => Ok(None),
@@ -71,8 +97,16 @@ impl Stores {
         self.0.iter().any(|copy| copy.repairer.wants(height))
     }
 
-    /// Whether both are known to lack the same batch after `height`. Does not block.
-    pub(crate) fn both_lack_any_after(&self, height: Height) -> bool {
+    /// Whether members must go on keeping the batches after `height`: both stores are known to lack one,
+    /// or a directory that is being filled has yet to get them. Does not block.
+    pub(crate) fn lacks_any_after(&self, height: Height) -> bool {
+        if self.0.iter().any(StoreCopy::lacks_unsettled) {
+            return true;
+        }
+        if let Some(behind) = self.0.iter().position(StoreCopy::is_behind) {
+            let highest = self.0[1 - behind].repairer.wanted(Height(u64::MAX), 1);
+            return highest.is_some_and(|it| it.0 > height);
+        }
         let [first, second] = self.0.each_ref().map(|copy| &copy.repairer);
         let below =
             |&above: &Height| first.wanted(above, 1).map(|it| it.0).filter(|&it| it > height);
@@ -101,7 +135,7 @@ impl Stores {
 
     /// Whether both have read every batch since the start. Does not block.
     pub(super) fn are_scrubbed(&self) -> bool {
-        self.0.iter().all(|copy| copy.repairer.is_scrubbed())
+        self.0.iter().all(|copy| !copy.is_behind() && copy.repairer.is_scrubbed())
     }
 
     /// Gives each store those of `batches` that it wants. Their headers must be the ones in `headers`.
@@ -128,18 +162,13 @@ pub(super) fn is_full_group(batches: &[Batch]) -> bool {
 
 /// What makes a store append `batches` and save `point`. Their ids must be in its index.
 pub(super) fn write_of(batches: impl IntoIterator<Item = Batch>, point: &CommitPoint) -> Write {
+    Write { records: records_of(batches), safety_state: point.to_bytes().into() }
+}
+
+pub(super) fn records_of(batches: impl IntoIterator<Item = Batch>) -> Vec<Record> {
     let records = batches.into_iter().flat_map(|Batch { certified, checkpoint, entries }| {
         let batch = UncertifiedBatch { header: certified.header.clone(), checkpoint, entries };
         [Record::Batch(batch, Source::Inline), Record::Certificate(certified)]
     });
-    Write { records: records.collect(), safety_state: point.to_bytes().into() }
-}
-
-/// Syncs both stores at the same time.
-pub(super) fn commit(writers: &mut [Writer; 2], write: &Write) -> Result<(), DiskError> {
-    let [first, second] = writers;
-    Ok(thread::scope(|scope| {
-        let second = scope.spawn(|| second.commit(write));
-        first.commit(write).and(second.join().expect("writing does not panic"))
-    })?)
+    records.collect()
 }

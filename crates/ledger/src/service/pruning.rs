@@ -36,7 +36,10 @@ impl Ledger {
         let batches = self.batches.clone();
         let own_header = move |height| {
             let batches = batches.clone();
-            spawn_blocking(move || batches.header(height).ok()).map(|it| it.ok().flatten())
+            // A store that is being filled cannot pass over what the other has pruned.
+            let is_in_both = batches.stores.filled_to().is_none_or(|it| height <= it);
+            spawn_blocking(move || batches.header(height).ok().filter(|_| is_in_both))
+                .map(|it| it.ok().flatten())
         };
         let prune = async move {
             let (archives, copies) = (&ledger.archives, copies.get());

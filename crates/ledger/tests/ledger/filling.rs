@@ -1,0 +1,162 @@
+//! A directory that lacks a long history is filled while the ledger serves (G23b).
+
+use std::fs;
+
+use larkspur_api::Code;
+use larkspur_proof::{fixtures::Log, *};
+
+use crate::support::{Proven::*, *};
+
+/// Of 1 MiB each. A start copies 128 MiB before it serves.
+const LARGE_BATCHES: usize = 140;
+const PAIRS: [[&str; 2]; 2] = [DIRS, [DIRS[1], DIRS[0]]];
+
+struct Stage {
+    ledger: TestLedger,
+    log: Log,
+    /// Batches of one small transaction each, after the large ones.
+    small: Vec<Batch>,
+}
+
+impl Stage {
+    /// A ledger that has settled the large batches and one small one.
+    async fn new() -> Self {
+        let ledger = TestLedger::new();
+        let mut stage = Self { log: ledger.fixture.log(), ledger, small: Vec::new() };
+        for _ in 0..LARGE_BATCHES {
+            let sign = |_| stage.ledger.draft(&[7; 64 << 10]).sign(&stage.ledger.fixture.sender);
+            let batch =
+                stage.log.append(stage.log.last.log_time_ms + 1, (0..16).map(sign).collect());
+            stage.ledger.post(&[&batch]).await.unwrap();
+        }
+        stage.post().await;
+        stage.ledger.close().await;
+        stage
+    }
+
+    async fn post(&mut self) {
+        let transactions = self.ledger.transactions::<1>().into();
+        let batch = self.log.append(self.log.last.log_time_ms + 1, transactions);
+        assert_eq!(self.ledger.post(&[&batch]).await, Ok(0));
+        self.small.push(batch);
+    }
+
+    fn lose(&mut self, dir: &str) {
+        self.ledger.stop();
+        fs::remove_dir_all(self.ledger.file(dir)).unwrap();
+    }
+
+    /// The copying stops at this small batch, until somebody posts it again.
+    fn damage(&self, dir: &str, small: usize) {
+        let wanted = self.small[small].entries.transactions()[0].bytes();
+        let files = fs::read_dir(self.ledger.file(dir).join("batches")).unwrap();
+        let mut logs = Vec::from_iter(files.map(|it| it.unwrap().path()));
+        logs.retain(|it| it.extension().is_some_and(|it| it == "log"));
+        logs.sort();
+        for path in logs.iter().rev() {
+            let mut bytes = fs::read(path).unwrap();
+            if let Some(at) = bytes.windows(wanted.len()).position(|it| it == wanted) {
+                bytes[at + wanted.len() - 1] ^= 1;
+                return fs::write(path, bytes).unwrap();
+            }
+        }
+        panic!("no log file has it");
+    }
+
+    async fn inclusion(&self, small: usize) -> Result<Proven, Code> {
+        self.ledger.inclusion(&self.small[small].entries.transactions()[0]).await
+    }
+
+    async fn assert_settled(&self, small: impl IntoIterator<Item = usize>) {
+        for number in small {
+            let position = at(0, (16 * LARGE_BATCHES + number) as u32);
+            assert_eq!(self.inclusion(number).await, Ok(Settled(position)), "{number}");
+        }
+    }
+
+    /// Closes rounds until one settles all that is posted.
+    async fn settle(&self) {
+        let settled = async || self.ledger.close().await.round.header.settled_height;
+        eventually("it settles", async || settled().await == self.log.last.height).await;
+    }
+
+    async fn until_filled(&self, dir: &str) {
+        eventually("it is filled", async || self.ledger.metric("damaged_batches").await == 0).await;
+        eventually("`recent` goes", async || !self.ledger.file(dir).join("recent").exists()).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_lost_directory_is_filled_beside_new_posts_and_then_stands_alone() {
+    let mut stage = Stage::new().await;
+    for [lost, _] in PAIRS {
+        stage.lose(lost);
+        stage.ledger.start().unwrap();
+        for _ in 0..40 {
+            stage.post().await;
+        }
+        stage.until_filled(lost).await;
+        stage.post().await;
+        stage.settle().await;
+        stage.assert_settled(0..stage.small.len()).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn the_ledger_answers_and_forces_before_the_copy_is_whole_and_says_so() {
+    let (mut stage, [lost, other]) = (Stage::new().await, PAIRS[0]);
+    stage.post().await;
+    stage.settle().await;
+    stage.lose(lost);
+    stage.damage(other, 0);
+    stage.ledger.start().unwrap();
+    // The store that is behind does not have it, and must not be believed.
+    stage.assert_settled([1]).await;
+    let exit = TransactionDraft { via: Via::Ledger, ..stage.ledger.draft(b"exit") };
+    stage.ledger.force(&exit.sign(&stage.ledger.fixture.sender)).await.unwrap();
+    // It is not ready until `last-certificate` has been copied.
+    eventually("its own files", async || stage.ledger.metric("missing_copies").await == 0).await;
+    assert!(stage.ledger.admin("GET /readyz").await.contains("has yet to get"));
+    assert!(stage.ledger.metric("damaged_batches").await > 0);
+    assert_eq!(stage.ledger.metric("unscrubbed").await, 1);
+
+    stage.ledger.post(&[&stage.small[0]]).await.unwrap();
+    stage.until_filled(lost).await;
+    stage.lose(other);
+    stage.ledger.start().unwrap();
+    stage.assert_settled(0..2).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn what_settles_during_the_copy_outlasts_the_loss_of_the_other_directory_too() {
+    let (mut stage, [lost, other]) = (Stage::new().await, PAIRS[1]);
+    // One that is unsettled at the start, and one that comes later.
+    stage.post().await;
+    stage.lose(lost);
+    stage.damage(other, 0);
+    stage.ledger.start().unwrap();
+    stage.post().await;
+    stage.settle().await;
+    stage.lose(other);
+    stage.ledger.start().unwrap();
+    stage.assert_settled(1..3).await;
+    assert_eq!(stage.inclusion(0).await, Err(Code::Internal));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn nothing_settles_until_what_was_unsettled_is_in_both_directories() {
+    let (mut stage, [lost, _]) = (Stage::new().await, PAIRS[0]);
+    let settled = stage.log.last.height;
+    stage.post().await;
+    stage.lose(lost);
+    // It cannot make that folder.
+    let obstacle = stage.ledger.file(lost).join("recent");
+    fs::create_dir(stage.ledger.file(lost)).unwrap();
+    std::os::unix::fs::symlink("nowhere", &obstacle).unwrap();
+    stage.ledger.start().unwrap();
+    let [forced] = stage.ledger.transactions();
+    stage.ledger.force(&forced).await.unwrap();
+    assert_eq!(stage.ledger.close().await.round.header.settled_height, settled);
+    fs::remove_file(obstacle).unwrap();
+    stage.settle().await;
+}
