@@ -60,6 +60,17 @@ async fn a_slot_is_void_though_both_indexes_were_rebuilt_after_its_batch_was_pru
 /// Half of that chunk is pruned, so nobody can write it again.
 #[tokio::test]
 async fn a_restarted_ledger_prunes_on_though_the_archive_has_lost_the_chunk_in_which_it_begins() {
+    prunes_on(true).await;
+}
+
+/// The archive's writer can still put the later half in its place (X12).
+#[tokio::test]
+async fn if_that_chunk_still_has_its_headers_the_ledger_first_waits_for_the_batches_that_it_holds()
+{
+    prunes_on(false).await;
+}
+
+async fn prunes_on(loses_headers: bool) {
     let mut ledger = TestLedger::new();
     let (archive, mut log) = (archive_in(&ledger, "archive"), ledger.fixture.log());
     let hours_ago = |hours: u64| now_ms() - hours * 3_600_000;
@@ -71,7 +82,7 @@ async fn a_restarted_ledger_prunes_on_though_the_archive_has_lost_the_chunk_in_w
         batches.extend(new);
     }
     batches.extend((0..64).map(|_| log.append(log.last.log_time_ms + 1, Vec::new())));
-    ledger.archives = Archives::from_iter([archive]);
+    ledger.archives = Archives::from_iter([archive.clone()]);
     for file in [0..16, 16..64, 64..80, 80..96, 96..112, 112..128] {
         ledger.post(&Vec::from_iter(&batches[file])).await.unwrap();
         ledger.restart();
@@ -80,10 +91,18 @@ async fn a_restarted_ledger_prunes_on_though_the_archive_has_lost_the_chunk_in_w
     let lacks = |ledger: &TestLedger, name| ledger.copies(name).iter().all(|file| !file.exists());
     eventually("it prunes", async || lacks(&ledger, LOG_FILE)).await;
 
-    fs::remove_file(ledger.file(&format!("archive/{}", Object::Batches(Chunk(0))))).unwrap();
+    let headers = loses_headers.then_some(Object::Headers(Chunk(0)));
+    for object in headers.into_iter().chain([Object::Batches(Chunk(0))]) {
+        fs::remove_file(ledger.file(&format!("archive/{object}"))).unwrap();
+    }
     ledger.restart();
     assert_eq!(ledger.metric("oldest_height").await, 17);
     ledger.post(&[&log.append(hours_ago(1), Vec::new())]).await.unwrap();
     ledger.close().await;
+    if !loses_headers {
+        eventually("it waits", async || ledger.status().await.awaited_height == 32).await;
+        assert_eq!(ledger.metric("oldest_height").await, 17);
+        archive.salvage(Chunk(0), batches[16..32].to_vec()).await.unwrap();
+    }
     eventually("it prunes on", async || ledger.metric("oldest_height").await == 65).await;
 }
