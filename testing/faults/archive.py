@@ -31,7 +31,11 @@ class Archive:
     def start(self) -> None:
         self.disk.format()
         self.disk.data.mkdir()
-        subprocess.run([self.cluster.args.larkspur, "archive", "mark", self.path], check=True, stdout=subprocess.DEVNULL)
+        subprocess.run(
+            [self.cluster.args.larkspur, "archive", "mark", self.path],
+            check=True,
+            stdout=subprocess.DEVNULL,
+        )
         self.disk.sync()
         threading.Thread(target=self._watch, daemon=True).start()
 
