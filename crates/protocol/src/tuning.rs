@@ -69,9 +69,9 @@ impl Tuning {
         Self { block_ms: scaled(self.block_ms), bundle_ms: scaled(self.bundle_ms), ..self }
     }
 
-    /// No rate is high by default, until every reader can do without payloads.
+    /// The default is about the rate at which blocks begin to grow (E7).
     pub(crate) fn high_rate_mbit(&self) -> u64 {
-        self.bare_parts_from_mbit.unwrap_or(u64::MAX)
+        self.bare_parts_from_mbit.unwrap_or(500)
     }
 
     /// Terms (E2): how long this member keeps the lead. It is the operator who says that a member is
