@@ -49,7 +49,8 @@ impl Server {
                 // The replica gives this back once it has taken the tokens for the last batch.
                 let turn = turn.clone().acquire_owned().await.ok()?;
                 self.links.gate(self.peer).servable().await;
-                while queue.waiting_bytes() > SERVE_BELOW_BYTES {
+                // A whole batch is not read before it can be sent. Bare parts need not wait for bundles.
+                while !bare_parts && queue.waiting_bytes() > SERVE_BELOW_BYTES {
                     sleep(Duration::from_millis(2)).await;
                 }
                 let reader = self.reader.clone();
@@ -62,6 +63,9 @@ impl Server {
                     queue.push(Frame::of(&Message::Lacking(height)));
                     break;
                 };
+                while queue.bytes_ahead_of(&batch) > SERVE_BELOW_BYTES {
+                    sleep(Duration::from_millis(2)).await;
+                }
                 queue.push(batch);
             }
         }

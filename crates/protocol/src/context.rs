@@ -19,7 +19,7 @@ use crate::{
     readiness::Readiness,
     relief::Relief,
     scale::Scale,
-    sync::LogRate,
+    sync::{Aside, LogRate},
 };
 
 /// Holds nothing about blocks, views or the log.
@@ -35,6 +35,7 @@ pub struct Context {
     pub disk: SyncTimer,
     pub scale: Scale,
     pub log_rate: LogRate,
+    pub aside: Aside,
     /// The round trip within which a quorum has lately answered. Byzantine members cannot lengthen it.
     pub round_trip_ms: u64,
     /// Whether the member has more to go by than disks that may all be old (R19).

@@ -25,7 +25,9 @@ pub fn distance_batches(cx: &Context) -> u64 {
 
 /// Whether the member follows consensus block by block, rather than by fetching batches.
 pub fn is_caught_up(cx: &Context, safety: &Safety) -> bool {
-    safety.has_joined() && !is_behind_by(safety, BEHIND_BATCHES + distance_batches(cx))
+    safety.has_joined()
+        && !cx.aside.is_aside()
+        && !is_behind_by(safety, BEHIND_BATCHES + distance_batches(cx))
 }
 
 /// Bare parts (R21): whether the member fetches only the ids of the batches that it lacks.

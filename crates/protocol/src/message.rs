@@ -202,6 +202,10 @@ impl Message {
     /// Whether it carries transactions, or must not overtake them. Such messages travel on a connection
     /// of their own, so they keep their order among themselves, but not with the other messages.
     pub fn is_bulk(&self) -> bool {
+        // Bare parts must pass the bundles that a member has fallen behind with (R21).
+        if let Self::PartialBatch(_) = self {
+            return self.to_bytes().len() > Self::MAX_CONTROL_BYTES;
+        }
         matches!(
             self,
             Self::Bundle(_)
@@ -210,7 +214,6 @@ impl Message {
                 | Self::Batch(_)
                 | Self::Manifest(_)
                 | Self::FetchedManifest(..)
-                | Self::PartialBatch(_)
                 | Self::Part(..)
                 | Self::Unacknowledged(..)
         )

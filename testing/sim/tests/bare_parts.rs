@@ -1,6 +1,8 @@
 //! Running members that catch up from the ids of what they missed (R21).
 
-use larkspur_sim::{Attack, Fault, Kind, LastWrite, Options, Outcome, Path, Scenario, run};
+use larkspur_sim::{
+    Attack, Experiment, Fault, Kind, LastWrite, Options, Outcome, Path, Scenario, run,
+};
 
 fn play(scenario: &Scenario) -> Outcome {
     let outcome = run(scenario, Options::default());
@@ -76,4 +78,18 @@ fn under_an_ordinary_load_a_member_takes_only_whole_batches() {
     let outcome = play(&scenario.with(1_000, 2_000, &[0], Fault::Deaf(None)));
     assert!(outcome.coverage.count(Path::ServedBatch) > 20);
     assert_eq!(outcome.bare_batches, 0);
+}
+
+/// Two links carry three quarters of the load. With the three members of region 1 dead, every quorum
+/// needs one of them. With whole batches they were 5 s behind by then, and nothing was confirmed for seconds.
+#[test]
+fn members_with_slow_links_stay_close_to_the_log_and_vote_soon_when_they_are_needed() {
+    let experiment = Experiment::of(
+        "--members 13 --rate 40 --scale 20 --signature-us 1 --mbit 1000 --slow 6,7 --slow-mbit 90 \
+         --failures --ms 10500 --bare-parts-from-mbit 50",
+    );
+    let figures = experiment.figures(&play(&experiment.scenario()));
+    let is_close =
+        figures.lag_ms.is_some_and(|(median_ms, most_ms)| median_ms < 200 && most_ms < 750);
+    assert!(is_close && figures.gap_ms < 750 && figures.deposed == 0, "{figures}");
 }

@@ -43,7 +43,11 @@ impl Frame {
     pub fn of_partial_batch(batch: &[u8]) -> Self {
         let mut bytes = Vec::with_capacity(batch.len() + 1);
         Message::write_partial_batch(batch, &mut bytes);
-        Self { bytes: bytes.into(), channel: Channel::Payload, class: Class::Bulk }
+        let (channel, class) = match bytes.len() > Message::MAX_CONTROL_BYTES {
+            true => (Channel::Payload, Class::Bulk),
+            false => (Channel::Control, Class::Urgent),
+        };
+        Self { bytes: bytes.into(), channel, class }
     }
 
     pub fn bytes(&self) -> usize {
@@ -157,6 +161,12 @@ impl Queue {
 
     pub fn waiting_bytes(&self) -> usize {
         self.state.lock().bytes
+    }
+
+    /// How much of that is on the connection that this frame would take.
+    pub fn bytes_ahead_of(&self, frame: &Frame) -> usize {
+        let frames = &self.state.lock().outgoing[frame.channel.index()].frames;
+        frames.iter().flatten().map(Bytes::len).sum()
     }
 
     /// Waits for something to write to one channel, and moves it to `out`, which must be empty.

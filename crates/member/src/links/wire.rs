@@ -23,7 +23,7 @@ impl Class {
     /// The class of a message whose encoding is this long.
     pub fn of(message: &Message, bytes: usize) -> Self {
         let is_bulk = match message {
-            Message::Batch(_) | Message::PartialBatch(_) => true,
+            Message::Batch(_) => true,
             // A bundle that is fetched for a block is urgent, whatever its lane.
             Message::Bundle(bundle) | Message::FetchedBundle(None, bundle) => {
                 bundle.name().lane.is_bulk()

@@ -54,7 +54,7 @@ impl Withholding {
     pub fn announce(&mut self, cx: &mut Context, safety: &Safety) {
         if !is_caught_up(cx, safety) {
             self.outrun_ms = cx.clock.now_ms;
-            if is_behind_by(safety, CLOSE_BATCHES) {
+            if cx.aside.is_aside() || is_behind_by(safety, CLOSE_BATCHES) {
                 self.repeats.get_or_insert_default();
             }
         }
