@@ -5,7 +5,6 @@
 //! each with every n-th batch, and takes a batch from each in turn.
 
 use bytes::Bytes;
-use futures::future::try_join_all;
 use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 use tonic::{Response, Streaming};
@@ -43,17 +42,21 @@ pub struct Stripes<T> {
 }
 
 impl<T: Send + 'static> Stripes<T> {
-    /// Opens `count` feeds with `call`, which should give each a connection of its own.
+    /// Opens `count` feeds with `call`, which should give each stripe a connection of its own.
+    /// One that fails to open says so when its turn comes.
     /// `on_arrival` gets each batch before its turn, so that work on several can overlap.
     ///
     /// # Panics
     /// If `count` is 0, or if it is above 1 and `request` does not start at a height.
-    pub async fn open<F: Future<Output = Result<Response<Streaming<FollowResponse>>, Refusal>>>(
+    pub fn open<F>(
         request: FollowRequest,
         count: usize,
-        call: impl Fn(FollowRequest) -> F,
+        call: impl Fn(usize, FollowRequest) -> F,
         on_arrival: impl Fn(Bytes) -> T + Clone + Send + 'static,
-    ) -> Result<Self, Refusal> {
+    ) -> Self
+    where
+        F: Future<Output = Result<Response<Streaming<FollowResponse>>, Refusal>> + Send + 'static,
+    {
         let request = |stripe: usize| {
             let from = match request.from {
                 Some(From::Height(first)) => {
@@ -65,17 +68,28 @@ impl<T: Send + 'static> Stripes<T> {
             FollowRequest { from, stride: count as u32, ..request }
         };
         let read_ahead = READ_AHEAD.div_ceil(count);
-        let feeds = try_join_all((0..count).map(request).map(call)).await?;
-        let start = |(stripe, feed): (usize, Response<_>)| {
-            let (sender, receiver) = mpsc::channel(read_ahead);
-            let reader = tokio::spawn(read(stripe, feed.into_inner(), on_arrival.clone(), sender));
+        let start = |stripe| {
+            let ((sender, receiver), feed) =
+                (mpsc::channel(read_ahead), call(stripe, request(stripe)));
+            let on_arrival = on_arrival.clone();
+            let reader = tokio::spawn(async move {
+                match feed.await {
+                    Ok(feed) => read(stripe, feed.into_inner(), on_arrival, sender).await,
+                    Err(refusal) => _ = sender.send(Err(refusal)).await,
+                }
+            });
             (receiver, AbortOnDropHandle::new(reader))
         };
-        let (stripes, _readers) = feeds.into_iter().enumerate().map(start).unzip();
-        Ok(Self { stripes, turn: 0, _readers })
+        let (stripes, _readers) = (0..count).map(start).unzip();
+        Self { stripes, turn: 0, _readers }
     }
 
-    /// The next message, in the order of heights if the server is honest. Cancelling it loses nothing.
+    /// The stripe from which the next message comes.
+    pub fn turn(&self) -> usize {
+        self.turn
+    }
+
+    /// The next message, in the order of heights if the servers are honest. Cancelling it loses nothing.
     pub async fn next(&mut self) -> Result<Message<T>, Refusal> {
         let ended = || Refusal::new(Code::Unreachable, "the stream has ended");
         let message = self.stripes[self.turn].recv().await.ok_or_else(ended)??;

@@ -160,7 +160,8 @@ impl<T: Item> Failover<T> {
             // A cancelled call leaves what is queued on its connection to drain through our link. A
             // new connection can be closed, but its handshake would delay leaving a silent source.
             let is_apart = !self.lag.is_silent();
-            let call = Call { source, from: cursor.request(), is_apart, ..opened.call.clone() };
+            let mut call = Call { source, from: cursor.request(), is_apart, ..opened.call.clone() };
+            call.candidates.retain(|it| Some(it) != opened.helper_in_turn());
             let opened = Opened::new(&self.client, call);
             let rival = Some(Rival { opened, round: None, batch: None });
             self.trial = Some(Trial { rival, ends_at: Instant::now() + TRIAL, source_bytes: 0 });

@@ -2,10 +2,11 @@
 //! overdue, and `failover` then tries a rival beside it; `staleness` learns how far the other sources
 //! have got; `cursor` decides what may come next; `settlement` compares the ledger's rounds with what
 //! was given; `proved` shows that a batch is settled; `width` decides over how many connections to
-//! read; `source` opens them, and verifies what arrives.
+//! read, and `helpers` to which members; `source` opens them, and verifies what arrives.
 
 mod cursor;
 mod failover;
+mod helpers;
 mod item;
 mod lag;
 mod proved;

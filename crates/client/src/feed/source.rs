@@ -1,5 +1,10 @@
 //! Opening a source's feed, and verifying its batches while later ones arrive.
 
+use std::sync::{
+    Arc,
+    atomic::{AtomicUsize, Ordering::Relaxed},
+};
+
 use futures::{
     FutureExt, StreamExt, TryFutureExt,
     future::BoxFuture,
@@ -15,7 +20,7 @@ use larkspur_api::{
 };
 use tokio_util::task::AbortOnDropHandle;
 
-use super::item::Item;
+use super::{helpers::MAX_HELPERS, item::Item};
 use crate::{
     Client, Error, Senders,
     certificates::{joined, off_thread},
@@ -46,6 +51,8 @@ pub struct Call {
     pub from: Option<From>,
     pub senders: Option<Senders>,
     pub connections: usize,
+    /// The URLs of the members that may carry some of those for a source that is a member, best first.
+    pub candidates: Vec<String>,
     /// With this, or over several connections, the call makes its own, which close with it.
     pub is_apart: bool,
 }
@@ -54,6 +61,10 @@ pub struct Call {
 pub struct Opened<T> {
     pub call: Call,
     pub messages: BoxStream<'static, Result<Message<Verifying<T>>, Refusal>>,
+    helpers: Vec<String>,
+    /// The stripe that is being waited for, or that has sent the last message.
+    turn: Arc<AtomicUsize>,
+    /// It counts the helpers' bytes too.
     meter: Meter,
     counted_bytes: u64,
 }
@@ -61,17 +72,36 @@ pub struct Opened<T> {
 impl<T: Item> Opened<T> {
     pub fn new(client: &Client, call: Call) -> Self {
         let roster = client.network.roster();
-        let meter = match call.source {
-            Source::Server(it) => roster.feed_sources().get(it).map(|it| it.meter.clone()),
-            Source::Ledger => Some(roster.ledger_meter.clone()),
+        let (meter, helpers) = match call.source {
+            Source::Server(it) => {
+                roster.feed_sources().get(it).map_or_else(Default::default, |it| {
+                    let others = call.candidates.iter().filter(|url| **url != it.url).cloned();
+                    (it.meter.clone(), others.take(MAX_HELPERS.min(call.connections - 1)).collect())
+                })
+            }
+            Source::Ledger => (roster.ledger_meter.clone(), Vec::new()),
         };
-        let meter = meter.unwrap_or_default();
-        let read = |mut stripes: Stripes<_>| async { Some((stripes.next().await, stripes)) };
-        let messages = open(client.clone(), call.clone(), meter.clone())
+        let turn = Arc::new(AtomicUsize::new(0));
+        let noted = turn.clone();
+        let read = move |mut stripes: Stripes<_>| {
+            noted.store(stripes.turn(), Relaxed);
+            async { Some((stripes.next().await, stripes)) }
+        };
+        let messages = open(client.clone(), call.clone(), helpers.clone(), meter.clone())
             .map_ok(move |stripes| stream::unfold(stripes, read))
             .try_flatten_stream()
             .boxed();
-        Self { call, messages, counted_bytes: meter.bytes(), meter }
+        Self { call, messages, helpers, turn, counted_bytes: meter.bytes(), meter }
+    }
+
+    /// The helper that is being waited for, or that has sent the last message, unless the source is.
+    pub fn helper_in_turn(&self) -> Option<&String> {
+        helper_of(self.turn.load(Relaxed), &self.helpers)
+    }
+
+    /// Whether a committee of this size could give it more helpers.
+    pub fn is_short_of_helpers(&self, members: usize) -> bool {
+        self.helpers.len() < MAX_HELPERS.min(self.call.connections.min(members) - 1)
     }
 
     /// Cancelling it loses nothing.
@@ -86,13 +116,15 @@ impl<T: Item> Opened<T> {
     }
 }
 
+/// `helpers` have the stripes in turn with the source.
 async fn open<T: Item>(
     client: Client,
-    Call { source, from, senders, connections, is_apart }: Call,
+    Call { source, from, senders, connections, is_apart, .. }: Call,
+    helpers: Vec<String>,
     meter: Meter,
 ) -> Result<Stripes<Verifying<T>>, Refusal> {
-    let (roster, is_striped, meter) = (client.network.roster(), connections > 1, &meter);
-    let (url, shared) = &match source {
+    let (roster, is_striped) = (client.network.roster(), connections > 1);
+    let (url, shared) = match source {
         Source::Server(it) => {
             // The committee may have changed since the source was chosen.
             let server = roster.feed_sources().get(it).ok_or(Code::Unreachable)?;
@@ -102,27 +134,33 @@ async fn open<T: Item>(
     };
     // Only followers pick senders' entries out. From any other source, the feed does that itself.
     let is_follower = source != Source::Ledger && !client.network.options.follower_urls.is_empty();
-    let chosen = &senders.as_ref().filter(|_| is_follower).map(Senders::encoded);
-    let call = |request| async move {
-        let channel = match is_striped || is_apart {
-            true => metered_channel(url, meter.clone()).map_err(unreachable)?,
-            false => shared.clone(),
-        };
-        Ok(if source == Source::Ledger {
-            let mut ledger =
-                LedgerClient::new(channel).max_decoding_message_size(MAX_MESSAGE_BYTES);
-            // A feed of the settled log has no rival to turn to.
-            let opened = tokio::time::timeout(LEDGER_TIMEOUT, ledger.follow(request)).await;
-            opened.map_err(|_| Code::Unreachable)??
-        } else if let Some(senders) = chosen.clone() {
-            let mut follower =
-                FollowerClient::new(channel).max_decoding_message_size(MAX_MESSAGE_BYTES);
-            follower.follow_senders(FollowSendersRequest { feed: Some(request), senders }).await?
-        } else {
-            let mut server =
-                MemberClient::new(channel).max_decoding_message_size(MAX_MESSAGE_BYTES);
-            server.follow(request).await?
-        })
+    let chosen = senders.as_ref().filter(|_| is_follower).map(Senders::encoded);
+    let call = |stripe, request| {
+        let url = helper_of(stripe, &helpers).unwrap_or(url).clone();
+        let (shared, meter, chosen) = (shared.clone(), meter.clone(), chosen.clone());
+        async move {
+            let channel = match is_striped || is_apart {
+                true => metered_channel(&url, meter).map_err(unreachable)?,
+                false => shared,
+            };
+            Ok(if source == Source::Ledger {
+                let mut ledger =
+                    LedgerClient::new(channel).max_decoding_message_size(MAX_MESSAGE_BYTES);
+                // A feed of the settled log has no rival to turn to.
+                let opened = tokio::time::timeout(LEDGER_TIMEOUT, ledger.follow(request)).await;
+                opened.map_err(|_| Code::Unreachable)??
+            } else if let Some(senders) = chosen {
+                let mut follower =
+                    FollowerClient::new(channel).max_decoding_message_size(MAX_MESSAGE_BYTES);
+                follower
+                    .follow_senders(FollowSendersRequest { feed: Some(request), senders })
+                    .await?
+            } else {
+                let mut server =
+                    MemberClient::new(channel).max_decoding_message_size(MAX_MESSAGE_BYTES);
+                server.follow(request).await?
+            })
+        }
     };
     let on_arrival = move |encoding| {
         let task = tokio::spawn(verify(
@@ -134,7 +172,11 @@ async fn open<T: Item>(
         ));
         AbortOnDropHandle::new(task).then(joined).boxed()
     };
-    Stripes::open(FollowRequest::of(from, T::HEADERS_ONLY), connections, call, on_arrival).await
+    Ok(Stripes::open(FollowRequest::of(from, T::HEADERS_ONLY), connections, call, on_arrival))
+}
+
+fn helper_of(stripe: usize, helpers: &[String]) -> Option<&String> {
+    helpers.get((stripe % (helpers.len() + 1)).checked_sub(1)?)
 }
 
 async fn verify<T: Item>(
