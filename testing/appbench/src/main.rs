@@ -11,6 +11,7 @@ mod latency;
 mod load;
 mod look_ups;
 mod network;
+mod old_log;
 mod payments;
 
 use clap::Parser;
@@ -25,6 +26,7 @@ enum Cli {
     LookUps(look_ups::Args),
     LateFeeds(late_feeds::Args),
     History(history::Args),
+    OldLog(old_log::Args),
     Payments(payments::Args),
 }
 
@@ -35,6 +37,7 @@ async fn main() -> anyhow::Result<()> {
         Cli::LookUps(args) => look_ups::run(args).await?,
         Cli::LateFeeds(args) => late_feeds::run(args).await?,
         Cli::History(args) => history::run(args).await?,
+        Cli::OldLog(args) => old_log::run(args).await?,
         Cli::Payments(args) => payments::run(args).await?,
     };
     println!("{report}");

@@ -18,6 +18,7 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use clap::Parser;
 use futures::{StreamExt, TryStreamExt, stream};
+use larkspur_archive::{Access, Archive, Chunk, Location};
 use larkspur_client::{Client, Feed, Options, Start, Update};
 use larkspur_follower::{Follower, Upstream};
 use larkspur_harness::{check, proxy};
@@ -55,7 +56,7 @@ struct Args {
     /// Transactions a second in the log, which decides the size of its batches
     #[arg(long, default_value_t = 400_000)]
     rate: u64,
-    /// The size of the log. It is held in memory, and written twice under TMPDIR
+    /// The size of the log. It is held in memory, and written four times under TMPDIR
     #[arg(long, default_value_t = 800)]
     megabytes: u64,
     #[arg(long, default_value_t = 80)]
@@ -101,7 +102,7 @@ async fn main() -> Result<()> {
     let catch_up = bench.catch_up(&far_ledger).await?;
     let check = bench.check(&far_ledger).await?;
 
-    let (follower, _running) = bench.start_follower(&dir.path().join("follower"), ledger).await?;
+    let (follower, _running, archiving) = bench.start_follower(dir.path(), ledger).await?;
     let (far_follower, _proxy) = bench.distant(follower)?;
     // This ledger cannot be reached, so that the feed has no other source.
     let feed = |sources| bench.client("http://127.0.0.1:1", vec![far_follower.clone(); sources]);
@@ -111,7 +112,8 @@ async fn main() -> Result<()> {
 
     let megabytes_per_s = json!({
         "plain_1": plain[0], "plain_16": plain[1], "posts": posts, "settled_feed": settled_feed,
-        "catch_up": catch_up, "check": check, "one_source": one_source, "four_sources": four_sources,
+        "catch_up": catch_up, "check": check, "archiving": archiving,
+        "one_source": one_source, "four_sources": four_sources,
     });
     println!("{}", json!({ "args": bench.args, "megabytes_per_s": megabytes_per_s }));
     Ok(())
@@ -262,18 +264,22 @@ impl Bench {
         Ok(self.megabytes_per_s(half as u64, began))
     }
 
-    /// A follower that has the whole log. It serves feeds with the same code as a member.
+    /// A follower that has the whole log, and the rate at which it has read, stored and archived that from
+    /// the near ledger. It serves feeds with the same code as a member.
     async fn start_follower(
         &self,
-        data: &Path,
+        dir: &Path,
         ledger: SocketAddr,
-    ) -> Result<(SocketAddr, AbortOnDropHandle<()>)> {
+    ) -> Result<(SocketAddr, AbortOnDropHandle<()>, u64)> {
         let mut file = self.fixture.committee.file().clone();
         file.ledger.url = url(ledger);
         let committee = Arc::new(larkspur_proof::Committee::new(file)?);
+        let objects = Location::Directory(dir.join("archive")).open(Access::Write, |_| None)?;
+        let (archive, began) = (Archive::new(objects, committee.clone()), Instant::now());
         let config = larkspur_follower::Config {
+            archive: Some(archive.clone()),
             upstream: Upstream::Ledger,
-            ..larkspur_follower::Config::new(committee, data.to_owned())
+            ..larkspur_follower::Config::new(committee, dir.join("follower"))
         };
         let (follower, (listener, address)) =
             (Follower::open(config, &larkspur_ledger::StandInBackend)?, listen().await?);
@@ -281,7 +287,12 @@ impl Bench {
         let client = self.client(&url(ledger), vec![url(address)])?;
         let mut last = client.follow_headers(Start::Height(self.log.newest()));
         timeout(Duration::from_secs(120), last.next()).await.context("the follower is stuck")??;
-        Ok((address, AbortOnDropHandle::new(running)))
+        let chunks = self.log.newest().0 / Chunk::LEN;
+        while archive.last_chunk(None).await?.map_or(0, |it| it.0 + 1) < chunks {
+            sleep(POLL).await;
+        }
+        let rate = self.megabytes_per_s(chunks * Chunk::LEN, began);
+        Ok((address, AbortOnDropHandle::new(running), rate))
     }
 }
 
