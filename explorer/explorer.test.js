@@ -9,6 +9,7 @@ import { setTimeout } from "node:timers/promises";
 import { Client, Committee, Ledger, Sender } from "@larkspur/sdk";
 import { chromium } from "playwright-core";
 
+import { keyVectors } from "../sdk/typescript/test/epoch-vectors.js";
 import { startNetwork } from "../sdk/typescript/test/network.js";
 import { vector, vectors } from "../sdk/typescript/test/vectors.js";
 
@@ -219,6 +220,20 @@ test("the reader's own committee file overrules the member's", async (t) => {
   await choose(page, "#committee-file", network.committeeText);
   await shows(page, "#trust.good", "the same committee");
   await shows(page, "#health", "Live");
+});
+
+test("a file that names an ML-DSA key takes a re-anchored proof, and no older one", async (t) => {
+  const page = await open(t);
+  await choose(page, "#committee-file", JSON.stringify(keyVectors.verifiers.keys_3.committee));
+  await shows(page, "#trust", "does not serve that committee");
+  for (const [name, verdict] of [
+    ["the same once it is re-anchored", "Settled at 0:0"],
+    ["an old one", "a key that the ledger has retired"],
+  ]) {
+    const { hex } = keyVectors.settlement_proofs.find((it) => it.name === name);
+    await drop(page, Buffer.from(hex, "hex"));
+    await shows(page, "#verified", verdict);
+  }
 });
 
 test("a forced entry is listed, and fits a phone's screen", async (t) => {

@@ -19,8 +19,10 @@ HERE = Path(__file__).resolve().parent
 ROOT = HERE.parents[1]
 VECTORS = json.loads((ROOT / "docs/spec/vectors.json").read_text())
 EPOCH_VECTORS = json.loads((ROOT / "docs/spec/epoch-vectors.json").read_text())
+KEY_VECTORS = json.loads((ROOT / "docs/spec/key-vectors.json").read_text())
 NOT_INPUTS = {"version", "committees", "verifiers", "signing", "small_order_points"}
 BODY_FRONT = (390, 440)
+KEY_FRONT = 480
 
 VERIFIERS = {
     "rust": [ROOT / "target/release/examples/verdicts"],
@@ -73,6 +75,10 @@ def draw_input(vectors, rng):
         # The same goes for the version and the parts, which follow the certified header.
         data = bytearray.fromhex(item["hex"])
         data[min(rng.randrange(*BODY_FRONT), len(data) - 1)] ^= 1 << rng.randrange(8)
+    elif vectors is KEY_VECTORS and rng.random() < 0.5:
+        # And for the lengths and the successions, which come before kilobytes of ML-DSA.
+        data = bytes.fromhex(item["hex"])
+        data = change_bytes(data[:KEY_FRONT], rng) + data[KEY_FRONT:]
     else:
         data = change_bytes(bytes.fromhex(item["hex"]), rng)
     return f"{section} {item.get('committee', '-')} {data.hex()}\n"
@@ -105,6 +111,7 @@ def main():
     rng = random.Random(options.seed)
     inputs = [draw_input(VECTORS, rng) for _ in range(options.inputs)]
     inputs += [draw_input(EPOCH_VECTORS, rng) for _ in range(options.inputs // 4)]
+    inputs += [draw_input(KEY_VECTORS, rng) for _ in range(options.inputs // 8)]
     shards = [inputs[job :: options.jobs] for job in range(options.jobs)]
     with ThreadPoolExecutor(options.jobs) as pool:
         results = list(pool.map(disagreements_in, shards))

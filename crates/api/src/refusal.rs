@@ -69,6 +69,8 @@ impl From<Error> for Refusal {
             | Error::TooFewSigners { .. }
             | Error::NotFinal
             | Error::NotOnChain
+            | Error::RetiredKey
+            | Error::UnknownLedgerKey
             | Error::OutsideEpoch { .. }
             | Error::RivalClosing { .. } => Code::BadCertificate,
             Error::Mismatch(_) | Error::OutsideLifetime { .. } | Error::FutureTime { .. } => {

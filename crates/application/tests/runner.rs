@@ -86,7 +86,7 @@ impl Network {
         larkspur_ledger::create_directories(&dirs, &fixture.ledger.public()).unwrap();
         let service = Service::open(larkspur_ledger::Config {
             committee: committee.clone(),
-            key: fixture.ledger.clone(),
+            key: fixture.ledger.clone().into(),
             dirs,
             round_length: Duration::from_millis(200),
             signing_delay: Duration::ZERO,

@@ -184,8 +184,17 @@ impl Archive {
     async fn compare_round(&self, ours: &SettlingRound) -> Result<(), Error> {
         let number = ours.header().round;
         let (object, theirs) = (Object::Round(number), self.unverified_round(number).await?);
-        if theirs.inbox != ours.inbox {
+        if theirs.header() != ours.header() {
             return Err(Fault::foreign("it is intact, and differs from this node's").of(object));
+        }
+        // The ledger may have signed it again, as with a later key.
+        if theirs.inbox != ours.inbox {
+            theirs
+                .inbox
+                .round
+                .verify(&self.committee(u64::MAX))
+                .map_err(Fault::foreign)
+                .about(object)?;
         }
         if theirs.before.count() > ours.before.count() {
             return Err(Fault::partial_round().of(object));

@@ -188,7 +188,7 @@ fn verify(
     if !settlement.as_ref().map_or(may_be_open, settles) {
         return Err(Error::Mismatch("the settled headers"));
     }
-    match settlement.as_ref().map(|it| it.round.verify(known.pinned())) {
+    match settlement.as_ref().map(|it| it.round.verify(known.newest())) {
         None | Some(Ok(()) | Err(Error::NeedsChain)) => {}
         Some(Err(error)) => return Err(error),
     }

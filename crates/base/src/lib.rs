@@ -91,6 +91,9 @@ pub trait BaseLedger: Send + Sync {
     /// the poster are then started again. A ledger that does not know members by their keys needs neither.
     fn add_epoch(&self, _committee: Arc<Committee>, _member: Option<(MemberId, SecretKey)>) {}
 
+    /// Takes the newest committee that the node knows, which says what keys the ledger has retired.
+    fn note_newest(&self, _committee: Arc<Committee>) {}
+
     /// Does this role's part in getting `log` settled. It outlasts any failure of the ledger.
     fn run_poster(&self, log: WholeBatches, role: Role) -> BoxFuture<'static, Infallible>;
 

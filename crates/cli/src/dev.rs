@@ -60,7 +60,8 @@ async fn serve(options: &Options, output: Output) -> Result<Infallible> {
     let committee = cluster.layout().committee();
     let pids: Vec<_> = cluster.committee().ids().map(|id| cluster.pid(id)).collect();
     let mut json = json!({
-        "committee": committee, "members": urls, "pids": pids, "ledger": file.ledger.url
+        "committee": committee, "members": urls, "pids": pids, "ledger": file.ledger.url,
+        "ledger_pid": cluster.ledger_pid()
     });
     if let Some(anvil) = cluster.anvil() {
         json["ethereum_url"] = anvil.url().into();

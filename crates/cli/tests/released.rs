@@ -72,7 +72,7 @@ impl Released {
     fn ledger_config(&self, dir: &str) -> larkspur_ledger::Config {
         larkspur_ledger::Config {
             committee: self.first.clone(),
-            key: larkspur_ledger::load_key(&self.path("ledger/ledger.key")).unwrap(),
+            key: larkspur_ledger::load_ledger_key(&self.path("ledger/ledger.key")).unwrap(),
             dirs: Directories::under(&self.path(dir)),
             round_length: Duration::from_secs(1),
             signing_delay: Duration::ZERO,

@@ -78,7 +78,7 @@ impl Client {
     /// The same for a round.
     pub async fn verify_round(&self, round: &FinalRound) -> Result<(), Error> {
         if !self.is_on_ethereum() {
-            return Ok(round.verify(self.committee())?);
+            return Ok(round.verify(&self.network.certificates.newest())?);
         }
         Ok(round
             .verify_on_chain(self.committee(), &self.final_digest(round.header.round).await?)?)

@@ -124,7 +124,7 @@ impl Inclusion {
         self.verify(match self {
             Self::Certified(proof) | Self::Posted(proof) => committees.of(proof.header())?,
             Self::Accepted(_) | Self::SettledAhead(_) => committees.newest(),
-            Self::Settled(proof) => committees.nearest(proof.header.epoch),
+            Self::Settled(proof) => return proof.verify_with(committees),
         })
     }
 

@@ -75,13 +75,13 @@ impl Client {
         let (id, forced) = match response.outcome.ok_or(Error::UNRELATED_PROOF)? {
             force_response::Outcome::Receipt(bytes) => {
                 let receipt = ForcedReceipt::from_bytes(bytes)?;
-                receipt.verify(self.committee())?;
+                receipt.verify(&self.network.certificates.newest())?;
                 (receipt.id, Forced::Accepted(receipt))
             }
             force_response::Outcome::SettlementProof(bytes) => {
                 let proof = SettlementProof::from_bytes(bytes)?;
                 self.catch_up_with_ledger(&proof.header).await?;
-                proof.verify(&self.network.certificates.nearest(&proof.header))?;
+                proof.verify_with(&self.committees())?;
                 (proof.id, Forced::Settled(Box::new(proof)))
             }
         };

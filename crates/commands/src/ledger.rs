@@ -1,3 +1,4 @@
+mod new_key;
 mod run_note;
 
 use std::{
@@ -72,6 +73,7 @@ struct Environment {
 #[derive(clap::Subcommand)]
 enum Command {
     Restore(Restore),
+    NewKey(new_key::Args),
 }
 
 /// Bring old or empty directories up to date from an archive, while the ledger is stopped
@@ -105,7 +107,7 @@ struct Restore {
 
 #[derive(clap::Args)]
 struct Serve {
-    /// The ledger's key file, as `larkspur setup ledger` writes it
+    /// The ledger's key file, as `larkspur setup ledger` or `larkspur ledger new-key` writes it
     #[arg(long, value_name = "FILE")]
     key: PathBuf,
     /// The ledger's directory, as `larkspur setup ledger` or `larkspur init` made it
@@ -163,6 +165,7 @@ struct Serve {
 pub async fn run(args: Args, output: Output) -> Result {
     match (args.command, args.serve) {
         (Some(Command::Restore(args)), _) => restore(args, output).await,
+        (Some(Command::NewKey(args)), _) => new_key::run(args, output).await,
         (None, flags) => {
             let flags = flags.context("give --key, --data, --mirror and --listen")?;
             serve(&args.committee, flags, args.environment).await
@@ -180,7 +183,7 @@ async fn restore(args: Restore, output: Output) -> Result {
     let archives = args.archive.iter().map(open).collect::<Result<Vec<_>>>()?;
     let config = Config {
         committee,
-        key: larkspur_ledger::load_key(&args.key)?,
+        key: larkspur_ledger::load_ledger_key(&args.key)?,
         dirs,
         // It closes no round of its own.
         round_length: Duration::from_secs(60),
@@ -223,7 +226,7 @@ async fn serve(committee: &CommitteeArg, args: Serve, environment: Environment) 
     let tls = tls_files.map(|(chain, key)| Tls::from_pem_files(&chain, &key)).transpose()?;
     reload_tls_on_hangup(tls.clone())?;
     let mirror = args.mirror.context("the ledger has no default mirror").advise(NAME_THE_MIRROR)?;
-    let key = larkspur_ledger::load_key(&args.key)?;
+    let key = larkspur_ledger::load_ledger_key(&args.key)?;
     let choice = args.disown_once.as_deref();
     let disowned = choice.map(read_disowned).transpose()?.flatten();
     let committee = committee.load()?;
@@ -232,7 +235,7 @@ async fn serve(committee: &CommitteeArg, args: Serve, environment: Environment) 
     let archives = args.archive.iter().map(open).collect::<Result<_>>()?;
     let pruning =
         Pruning { copies: args.archive_copies, retention_seconds: args.retention_seconds };
-    let run_note = run_note::path(&environment.note_dir, &key, committee.network())?;
+    let run_note = run_note::path(&environment.note_dir, &key, &committee)?;
     let service = Service::open(Config {
         committee,
         key,
@@ -297,6 +300,10 @@ fn advised(error: ServiceError, otherwise: &'static str) -> Failure {
         ServiceError::Disk(DiskError::RunNote(..)) => {
             "repair that place, or move the note to a folder that the ledger may write to, and name \
              that with --note-dir"
+        }
+        ServiceError::KeyNotAccepted(..) => {
+            "start it with its newest key. If this is that key, the directories are an old copy: \
+             run `larkspur ledger restore`"
         }
         ServiceError::RunsTwice(_) => "stop that one first",
         ServiceError::SurplusSlots(_) => {

@@ -13,6 +13,7 @@ mod force;
 mod ledger;
 mod order;
 mod pay;
+mod reanchor;
 mod receipt;
 mod reconcile;
 mod sender_key;
@@ -39,6 +40,7 @@ pub enum UserCommand {
     Upgrade(upgrade::Args),
     Settle(settle::Args),
     Receipt(receipt::Args),
+    Reanchor(reanchor::Args),
     Reconcile(reconcile::Args),
     Status(status::Args),
     Fate(fate::Args),
@@ -61,6 +63,7 @@ impl UserCommand {
             Self::Settle(args) => settle::run(args, output),
             Self::Receipt(args) => receipt::run(args, output),
             Self::Status(args) => status::run(args, output),
+            Self::Reanchor(args) => reanchor::run(args, output),
             Self::Reconcile(args) => reconcile::run(args, output),
             Self::Fate(args) => fate::run(args, output),
             Self::Follow(args) => follow::run(args, output),

@@ -105,6 +105,7 @@ impl Shared {
                 members = next.size(),
                 "the committee has changed"
             );
+            self.ledger.note_newest(next.clone());
             self.shown.lock().clear();
             self.answering.lock().clear();
             *self.sources.write() = Arc::new(Sources::new(&self.config.upstream, &next));

@@ -107,6 +107,7 @@ impl Shared {
             budget: Default::default(),
         };
         let Base { ledger, batches } = backend.connect(node)?;
+        ledger.note_newest(newest.clone());
         Ok(Self {
             pruning: PruningGate::new([reader.clone()]),
             client: Client::new(committee.clone(), options)?,

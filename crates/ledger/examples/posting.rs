@@ -80,9 +80,7 @@ impl Certified {
             // The ledger takes the certificate's word for senders' signatures.
             let unsigned = |salt: u32| {
                 TransactionDraft { salt: salt.into(), ..draft }
-                    .sign_with(fixture.committee.file().ledger.key().unwrap(), |_| {
-                        Signature([0; 64])
-                    })
+                    .sign_with(fixture.ledger.public(), |_| Signature([0; 64]))
             };
             log.append(time_ms, (0..args.rate / BATCHES_PER_S).map(unsigned).collect())
                 .to_bytes()
@@ -122,7 +120,7 @@ async fn main() -> Result<()> {
     let open = || {
         Service::open(Config {
             committee: fixture.committee.clone(),
-            key: fixture.ledger.clone(),
+            key: fixture.ledger.clone().into(),
             dirs: dirs.clone(),
             round_length: Duration::from_millis(args.round_ms),
             signing_delay: Duration::ZERO,

@@ -73,6 +73,10 @@ impl BaseLedger for StandIn {
         self.seats().push(Seat { committee, member });
     }
 
+    fn note_newest(&self, committee: Arc<Committee>) {
+        self.seats().newest = committee;
+    }
+
     fn run_poster(&self, log: WholeBatches, role: Role) -> BoxFuture<'static, Infallible> {
         poster::run(self.clone(), log, role).boxed()
     }

@@ -1,8 +1,8 @@
 //! What members sync in the place of a round or a receipt that may not leave the ledger yet (G22h).
 
 use larkspur_proof::{
-    Committee, Digest, Domain, Error, NetworkId, Position, Round, RoundHeader, SecretKey,
-    Signature, codec::Codec, codec_of_fields,
+    Committee, Date, Digest, Domain, Error, FinalRound, LedgerSignature, LedgerSigner, NetworkId,
+    Position, Round, RoundHeader, codec::Codec, codec_of_fields,
 };
 
 const DOMAIN: Domain = Domain::new("larkspur/ledger-draft/v1");
@@ -14,21 +14,32 @@ pub(crate) struct StartNumber {
     pub(crate) number: u64,
     /// Random. It tells apart two starts that have proposed the same number.
     pub(crate) start: u64,
-    signature: Signature,
+    signature: LedgerSignature,
 }
 
 codec_of_fields!(StartNumber { number, start, signature });
 
 impl StartNumber {
-    pub(crate) fn sign(network: NetworkId, (number, start): (u64, u64), key: &SecretKey) -> Self {
-        let unsigned = Self { number, start, signature: Signature([0; 64]) };
-        Self { signature: key.sign(START_DOMAIN, &unsigned.message(network)), ..unsigned }
+    pub(crate) fn sign(
+        network: NetworkId,
+        (number, start): (u64, u64),
+        key: &impl LedgerSigner,
+    ) -> Self {
+        let unsigned = Self { number, start, signature: FinalRound::NO_SIGNATURE };
+        Self { signature: key.sign_as_ledger(START_DOMAIN, &unsigned.message(network)), ..unsigned }
     }
 
     pub(crate) fn verify(&self, committee: &Committee) -> Result<(), Error> {
-        let (message, key) = (self.message(committee.network()), committee.file().ledger.key());
-        let good = key.is_some_and(|key| key.verify(START_DOMAIN, &message, &self.signature));
-        if good { Ok(()) } else { Err(Error::BadSignature("start number")) }
+        let message = self.message(committee.network());
+        self.signature.verify(committee, (START_DOMAIN, &message), Date::NOW, "start number")
+    }
+
+    /// The higher of the two, and at a tie `told`. But the same one with another signature by the same
+    /// key is not worth a sync.
+    pub(crate) fn higher(kept: Option<Self>, told: Option<Self>) -> Option<Self> {
+        let gist = |it: &Self| (it.number, it.start, it.signature.key_number());
+        let told = told.filter(|told| kept.as_ref().map(gist) != Some(gist(told)));
+        kept.into_iter().chain(told).max_by_key(|it| it.number)
     }
 
     fn message(&self, network: NetworkId) -> Vec<u8> {
@@ -51,7 +62,7 @@ pub(crate) struct Draft {
     pub(crate) end: Position,
     /// The [chain](crate::excerpt::chain) of the slots before `end`, which stands for all earlier rounds too.
     pub(crate) digest: Digest,
-    signature: Signature,
+    signature: LedgerSignature,
 }
 
 codec_of_fields!(Draft { started_ns, rank, rounds, end, digest, signature });
@@ -65,17 +76,17 @@ impl Draft {
         (started_ns, rank): (u64, u64),
         rounds: Vec<RoundHeader>,
         (end, digest): (Position, Digest),
-        ledger: &SecretKey,
+        ledger: &impl LedgerSigner,
     ) -> Self {
         let unsigned =
-            Self { started_ns, rank, rounds, end, digest, signature: Signature([0; 64]) };
-        Self { signature: ledger.sign(DOMAIN, &unsigned.message(network)), ..unsigned }
+            Self { started_ns, rank, rounds, end, digest, signature: FinalRound::NO_SIGNATURE };
+        Self { signature: ledger.sign_as_ledger(DOMAIN, &unsigned.message(network)), ..unsigned }
     }
 
     pub(crate) fn verify(&self, committee: &Committee) -> Result<(), Error> {
-        let (message, key) = (self.message(committee.network()), committee.file().ledger.key());
-        let good = key.is_some_and(|key| key.verify(DOMAIN, &message, &self.signature));
-        if good { Ok(()) } else { Err(Error::BadSignature("draft")) }
+        let (message, date) =
+            (self.message(committee.network()), Date::of_round(self.last_round()));
+        self.signature.verify(committee, (DOMAIN, &message), date, "draft")
     }
 
     fn message(&self, network: NetworkId) -> Vec<u8> {

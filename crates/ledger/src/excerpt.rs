@@ -1,10 +1,11 @@
 //! Parts of what the ledger has signed. It gives them to members to keep (G22e), and an old copy of
 //! it takes them back (G22f). Each carries the ledger's signature, so nobody who brings one is trusted.
 
+use bytes::Bytes;
 use larkspur_api::v1;
 use larkspur_proof::{
-    Committee, Digest, Domain, Error, FinalRound, NetworkId, Position, Round, SecretKey, Signature,
-    Transaction,
+    Committee, Date, Digest, Domain, Error, FinalRound, LedgerSignature, LedgerSigner, NetworkId,
+    Position, Round, Transaction,
     codec::{Codec, length},
     codec_of_fields,
 };
@@ -26,7 +27,7 @@ pub(crate) struct SignedSlots {
     /// The [`chain`] of the slots before `first`.
     pub(crate) before: Digest,
     pub(crate) transactions: Vec<Transaction>,
-    signature: Signature,
+    signature: LedgerSignature,
 }
 
 codec_of_fields!(SignedSlots { first, before, transactions, signature });
@@ -37,18 +38,22 @@ impl SignedSlots {
         first: Position,
         before: Digest,
         transactions: Vec<Transaction>,
-        ledger: &SecretKey,
+        ledger: &impl LedgerSigner,
     ) -> Self {
         let message = Self::message(network, first, before, &transactions);
-        Self { first, before, transactions, signature: ledger.sign(SLOTS_DOMAIN, &message) }
+        Self {
+            first,
+            before,
+            transactions,
+            signature: ledger.sign_as_ledger(SLOTS_DOMAIN, &message),
+        }
     }
 
     fn verify(&self, committee: &Committee) -> Result<(), Error> {
         let message =
             Self::message(committee.network(), self.first, self.before, &self.transactions);
-        let key = committee.file().ledger.key();
-        let good = key.is_some_and(|key| key.verify(SLOTS_DOMAIN, &message, &self.signature));
-        if good { Ok(()) } else { Err(Error::BadSignature("slots")) }
+        let date = Date::of_round(self.first.round);
+        self.signature.verify(committee, (SLOTS_DOMAIN, &message), date, "slots")
     }
 
     fn message(
@@ -68,7 +73,9 @@ impl SignedSlots {
 
     /// About its size, encoded or in memory.
     pub(crate) fn bytes(&self) -> usize {
-        size_of::<Self>() + self.transactions.iter().map(|it| it.bytes().len()).sum::<usize>()
+        size_of::<Self>()
+            + self.signature.extra_bytes()
+            + self.transactions.iter().map(|it| it.bytes().len()).sum::<usize>()
     }
 }
 
@@ -89,6 +96,16 @@ impl Excerpt {
     /// How many of the newest rounds a member keeps. They reach further back than its batches do.
     pub(crate) const KEPT_ROUNDS: u64 = 8_192;
 
+    /// As many of `rounds` as go in one call. Their long signatures take about as much as its slots.
+    pub(crate) fn first_rounds(rounds: impl Iterator<Item = FinalRound>) -> Vec<FinalRound> {
+        let mut bytes = 0;
+        let fits = |round: &FinalRound| {
+            bytes += round.signature.extra_bytes();
+            bytes <= Self::SLOT_BYTES
+        };
+        rounds.take(Self::MAX_ROUNDS).take_while(fits).collect()
+    }
+
     pub(crate) fn is_empty(&self) -> bool {
         self.rounds.is_empty() && self.slots.is_empty()
     }
@@ -100,18 +117,23 @@ impl Excerpt {
         }
     }
 
-    /// Decodes it, and checks every signature.
+    /// Decodes it, and checks every signature. It leaves out what is too late for a retired key (H7).
     pub(crate) fn verified(excerpt: v1::Excerpt, committee: &Committee) -> Result<Self, Error> {
-        let rounds = excerpt.final_rounds.into_iter().map(FinalRound::from_bytes);
-        let slots = excerpt.signed_slots.into_iter().map(SignedSlots::from_bytes);
-        let excerpt = Self {
-            rounds: rounds.collect::<Result<_, _>>()?,
-            slots: slots.collect::<Result<_, _>>()?,
-        };
-        excerpt.rounds.iter().try_for_each(|round| round.verify(committee))?;
-        excerpt.slots.iter().try_for_each(|slots| slots.verify(committee))?;
-        Ok(excerpt)
+        Ok(Self {
+            rounds: all_verified(excerpt.final_rounds, |it: &FinalRound| it.verify(committee))?,
+            slots: all_verified(excerpt.signed_slots, |it: &SignedSlots| it.verify(committee))?,
+        })
     }
+}
+
+fn all_verified<T: Codec>(
+    encoded: Vec<Bytes>,
+    verify: impl Fn(&T) -> Result<(), Error>,
+) -> Result<Vec<T>, Error> {
+    let all = encoded
+        .into_iter()
+        .map(|bytes| T::from_bytes(bytes).and_then(|it| verify(&it).map(|()| it)));
+    all.filter(|it| !matches!(it, Err(Error::RetiredKey))).collect()
 }
 
 /// Where an [`Excerpt`] should start.

@@ -1,10 +1,64 @@
-//! The file that holds the ledger's secret: 32 bytes in hexadecimal.
+//! The file that holds the ledger's secret. For a first key it is 32 bytes in hexadecimal. For a later
+//! one it is JSON, which also has the successions that lead to it.
 
 use std::path::Path;
 
 use hex::FromHex;
-use larkspur_proof::{PublicKey, SecretKey};
+use larkspur_proof::{LedgerSecret, NetworkId, PublicKey, Scheme, SecretKey, Succession};
 use larkspur_store::key_file::{self, KeysError};
+use serde::{Deserialize, Serialize};
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct SuccessorFile {
+    scheme: Scheme,
+    #[serde(with = "hex")]
+    seed: [u8; 32],
+    successions: Vec<Succession>,
+}
+
+/// A fresh key that the ledger's present one has appointed.
+pub struct Successor {
+    /// The key.
+    pub secret: LedgerSecret,
+    seed: [u8; 32],
+}
+
+impl Successor {
+    /// It fails if a key of `scheme` may not follow `old`.
+    pub fn generate(
+        old: &LedgerSecret,
+        network: NetworkId,
+        scheme: Scheme,
+    ) -> Result<Self, larkspur_proof::Error> {
+        let seed = rand::random();
+        Ok(Self { secret: old.successor(network, scheme, &seed)?, seed })
+    }
+
+    /// Writes it to a new file that only its owner can read. It never replaces one.
+    pub fn save(&self, path: &Path) -> Result<(), KeysError> {
+        let (scheme, successions) =
+            (self.secret.public().scheme(), self.secret.successions().to_vec());
+        let file =
+            serde_json::to_string_pretty(&SuccessorFile { scheme, seed: self.seed, successions });
+        key_file::create(path, &(file.expect("it is JSON") + "\n"))
+    }
+}
+
+/// Reads the ledger's key file, of either form.
+pub fn load_ledger_key(path: &Path) -> Result<LedgerSecret, KeysError> {
+    let text = key_file::read(path)?;
+    let first =
+        <[u8; 32]>::from_hex(text.trim_ascii()).ok().map(|seed| SecretKey::from_seed(&seed).into());
+    // The parser's own error could quote the secret.
+    let later = || {
+        let SuccessorFile { scheme, seed, successions } =
+            serde_json::from_slice(text.as_ref()).ok()?;
+        LedgerSecret::new(scheme, &seed, successions).ok()
+    };
+    let expected = "a key file of `larkspur setup ledger` or `larkspur ledger new-key`";
+    first.or_else(later).ok_or_else(|| KeysError::Malformed(path.into(), expected))
+}
 
 /// Writes a fresh key to a new file that only its owner can read. It never replaces one.
 pub fn generate_key(path: &Path) -> Result<PublicKey, KeysError> {

@@ -17,11 +17,17 @@ pub(crate) struct Seats {
     all: Vec<Seat>,
     /// The ledger's epoch, as it was last found.
     pub ledger_epoch: u64,
+    /// What the ledger's signatures are verified against. It may be later than any of `all`.
+    pub newest: Arc<Committee>,
 }
 
 impl Seats {
     pub fn new(first: Seat) -> Self {
-        Self { ledger_epoch: first.committee.epoch(), all: vec![first] }
+        Self {
+            ledger_epoch: first.committee.epoch(),
+            newest: first.committee.clone(),
+            all: vec![first],
+        }
     }
 
     pub fn push(&mut self, next: Seat) {

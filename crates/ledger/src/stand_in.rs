@@ -45,6 +45,8 @@ const SLOW_STATUS: Duration = Duration::from_secs(1);
 const RECONNECT_PAUSE: Duration = Duration::from_millis(250);
 /// More rounds than a member reads ahead of its log.
 const REMEMBERED_ROUNDS: usize = 32;
+/// A round with a longer signature is shown only in `Witness`, and not in every call's headers.
+const MAX_SHOWN_SIGNATURE_BYTES: usize = 2 << 10;
 const NO_PANIC: &str = "nothing panics while the lock is held";
 
 /// The ledger's status.
@@ -147,7 +149,8 @@ impl StandIn {
             let token = member_token::sign(&seat.committee, *member, identity);
             request.metadata_mut().insert("authorization", token.parse().expect("it is ASCII"));
         }
-        if let Some(round) = self.memory.round() {
+        let fits = |round: &FinalRound| round.signature.extra_bytes() <= MAX_SHOWN_SIGNATURE_BYTES;
+        if let Some(round) = self.memory.round().filter(fits) {
             let shown = BASE64_STANDARD.encode(round.to_bytes()).parse().expect("it is ASCII");
             request.metadata_mut().insert(SEEN_ROUND_HEADER, shown);
         }
@@ -161,6 +164,11 @@ impl StandIn {
     /// The newest committee, whose limits are the highest.
     pub(crate) fn committee(&self) -> Arc<Committee> {
         self.seats().nearest(u64::MAX).committee
+    }
+
+    /// The committee that knows most of the ledger's keys.
+    pub(crate) fn verifier(&self) -> Arc<Committee> {
+        self.seats().newest.clone()
     }
 
     /// Finds out which of the known committees is the ledger's (G26). It answers even while it catches up.
@@ -266,7 +274,7 @@ impl StandIn {
         if let Some(wanted) = wanted {
             return Ok(Err(wanted.into()));
         }
-        let committee = self.committee();
+        let committee = self.verifier();
         off_thread(move || {
             let newest = newest.unwrap_or_default();
             let start_number = optional::<StartNumber>(newest.start_number.clone())?;
@@ -376,7 +384,7 @@ impl StandIn {
         };
         let bytes = call.message().await?.ok_or(Code::Unreachable)?.inbox;
         let inbox = off_thread(|| Ok(Inbox::from_bytes(bytes)?)).await?;
-        inbox.round.verify(&self.committee())?;
+        inbox.round.verify(&self.verifier())?;
         if inbox.round.header.round != round {
             return Err(Refusal::new(Code::BadData, "the ledger sent another round"));
         }
@@ -388,7 +396,7 @@ impl StandIn {
 
     pub(crate) fn verify_status(&self, status: v1::LedgerStatus) -> Result<Status, Refusal> {
         let final_round = optional::<FinalRound>(status.final_round)?;
-        final_round.iter().try_for_each(|round| round.verify(&self.committee()))?;
+        final_round.iter().try_for_each(|round| round.verify(&self.verifier()))?;
         let round_length = Duration::from_millis(status.round_ms);
         let from = Height(status.damaged_from);
         let damaged = from..from.plus(u64::from(status.damaged_count).min(MAX_POST_BATCHES as u64));

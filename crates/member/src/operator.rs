@@ -11,7 +11,7 @@ use larkspur_api::{
     },
 };
 use larkspur_proof::{
-    Committee, Committees, FinalRound, MemberEntry, Plan, PlanError, codec::Codec,
+    Committee, CommitteeFile, Committees, FinalRound, MemberEntry, Plan, PlanError, codec::Codec,
 };
 use tokio::time::timeout;
 
@@ -32,9 +32,9 @@ pub enum SignError {
     /// The member is not running, or is not ready for the plan.
     #[error("your member did not accept the plan")]
     Member(#[from] Refusal),
-    /// The plan moves the ledger's address to one at which it is not.
+    /// The ledger could not go on after the plan.
     #[error(transparent)]
-    LedgerUrl(#[from] LedgerUrlError),
+    Ledger(#[from] LedgerError),
     /// There is nothing to sign.
     #[error("your keys belong to no member of the current committee, or of the next")]
     NoSeat,
@@ -43,32 +43,63 @@ pub enum SignError {
     OtherKeys(String),
 }
 
-/// This network's ledger does not answer at the URL in a plan.
+/// Why the ledger could not go on after a plan.
 #[derive(Debug, thiserror::Error)]
-#[error("this network's ledger does not answer at {0}, where the plan moves it")]
-pub struct LedgerUrlError(String, #[source] Refusal);
+pub enum LedgerError {
+    /// The plan moves its address to one at which it is not.
+    #[error("this network's ledger does not answer at {0}, where the plan moves it")]
+    Moved(String, #[source] Refusal),
+    /// It is down, so nothing shows that it is ready.
+    #[error("the ledger must show that it is ready for this plan, and does not answer at {0}")]
+    Silent(String, #[source] Refusal),
+    /// It would refuse the closing batch, and nothing after that could settle.
+    #[error("the ledger cannot read a committee file of version {0}: upgrade it first")]
+    TooOld(u8),
+    /// The next committee would refuse all that it signs.
+    #[error(
+        "the ledger does not sign with the key that the plan names: restart it with that first"
+    )]
+    OtherKey,
+}
 
-/// Calls the ledger at the URL of `next`, if that is new. Members go by it from their next starts.
-pub async fn check_ledger_url(current: &Committee, next: &Committee) -> Result<(), LedgerUrlError> {
-    let ledger = &next.file().ledger;
-    if ledger.url == current.file().ledger.url {
+/// Calls the ledger, if `next` changes its URL or its key, or has a later version. The call goes to
+/// `own_url` if there is one, and a new URL alone is then not checked.
+pub async fn check_ledger(
+    current: &Committee,
+    next: &Committee,
+    own_url: Option<&str>,
+) -> Result<(), LedgerError> {
+    let (old, new) = (current.file(), next.file());
+    let is_moved = own_url.is_none() && new.ledger.url != old.ledger.url;
+    let is_later = new.version > old.version.max(CommitteeFile::VERSION_WITH_PROTOCOL);
+    let has_new_key = new.ledger_key_number() != old.ledger_key_number();
+    if !(is_moved || is_later || has_new_key) {
         return Ok(());
     }
+    let url = own_url.unwrap_or(&new.ledger.url);
     let call = async {
-        let mut server = LedgerClient::new(dial(ledger.url.clone()).await?);
-        let round = answer(server.status(LedgerStatusRequest {})).await?.final_round;
+        let mut server = LedgerClient::new(dial(url.to_owned()).await?);
+        let status = answer(server.status(LedgerStatusRequest {})).await?;
         // With a contract, the URL is a follower's, and rounds are not signed.
-        if ledger.contract().is_some() {
-            return Ok(());
+        if new.ledger.contract().is_some() {
+            return Ok((status.committee_file_version, None));
         }
-        if !round.is_empty() {
-            FinalRound::from_bytes(round)?.verify(next)?;
-        }
+        let round = Some(status.final_round).filter(|it| !it.is_empty());
+        let round = round.map(FinalRound::from_bytes).transpose()?;
+        round.iter().try_for_each(|round| round.verify(current))?;
         // A follower serves the same status, but takes no posts.
         let refusal = answer(server.post(PostRequest::default())).await.err();
-        refusal.filter(|it| it.code == Code::ReadOnly).map_or(Ok(()), Err)
+        refusal
+            .filter(|it| it.code == Code::ReadOnly)
+            .map_or(Ok((status.committee_file_version, round)), Err)
     };
-    call.await.map_err(|refusal| LedgerUrlError(ledger.url.clone(), refusal))
+    let failure = if is_moved { LedgerError::Moved } else { LedgerError::Silent };
+    let (readable, round) = call.await.map_err(|refusal| failure(url.to_owned(), refusal))?;
+    if is_later && readable < new.version.into() {
+        return Err(LedgerError::TooOld(new.version));
+    }
+    let is_ready = !has_new_key || round.is_some_and(|round| round.verify(next).is_ok());
+    if is_ready { Ok(()) } else { Err(LedgerError::OtherKey) }
 }
 
 /// Brings `known` as far as the operator's own running member has got.
@@ -94,9 +125,7 @@ pub async fn sign(
     let (current, next) = (known.newest(), plan.next(known.newest())?);
     let (old_seat, new_seat) = (keys.seat_in(current), keys.seat_in(&next));
     // A member with a URL of its own may have no route to the public one.
-    if config.ledger_url.is_none() {
-        check_ledger_url(current, &next).await?;
-    }
+    check_ledger(current, &next, config.ledger_url.as_deref()).await?;
     if let Some(seat) = &old_seat {
         let name = &current.file().members[seat.me.index()].name;
         let is_named = next.file().members.iter().any(|member| member.name == *name);

@@ -12,6 +12,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     for text in [
         include_str!("../../../docs/spec/vectors.json"),
         include_str!("../../../docs/spec/epoch-vectors.json"),
+        include_str!("../../../docs/spec/key-vectors.json"),
     ] {
         committees.extend(outcome::verifiers(&serde_json::from_str::<Value>(text)?));
     }

@@ -1,8 +1,8 @@
 //! The ledger's proof that a transaction is dead: it has no position, and can never get one.
 
 use crate::{
-    Committee, Domain, Error, FinalRound, RoundHeader, SecretKey, Signature, Transaction, TxId,
-    codec::file_of_fields,
+    Committee, Domain, Error, FinalRound, LedgerSignature, LedgerSigner, RoundHeader, Transaction,
+    TxId, codec::ledger_file_of_fields,
 };
 
 const DOMAIN: Domain = Domain::new("larkspur/absence/v1");
@@ -17,17 +17,19 @@ pub struct AbsenceProof {
     /// The round that the statement is about.
     pub round: FinalRound,
     /// The ledger's signature over the round's digest and the transaction's id.
-    pub signature: Signature,
+    pub signature: LedgerSignature,
     /// The transaction.
     pub transaction: Transaction,
 }
 
-file_of_fields!(AbsenceProof, b"LKAP", 2, "an absence proof", { round, signature, transaction });
+ledger_file_of_fields!(AbsenceProof, b"LKAP", 2, "an absence proof", {
+    round, signature, transaction
+}, [round.signature, signature]);
 
 impl AbsenceProof {
     /// Issues the statement.
-    pub fn sign(round: FinalRound, transaction: Transaction, ledger: &SecretKey) -> Self {
-        let signature = ledger.sign(DOMAIN, &Self::message(&round, transaction.id()));
+    pub fn sign(round: FinalRound, transaction: Transaction, ledger: &impl LedgerSigner) -> Self {
+        let signature = ledger.sign_as_ledger(DOMAIN, &Self::message(&round, transaction.id()));
         Self { round, signature, transaction }
     }
 
@@ -36,9 +38,8 @@ impl AbsenceProof {
         self.round.verify(committee)?;
         self.transaction.verify_signed(committee)?;
         let message = Self::message(&self.round, self.transaction.id());
-        if !committee.ledger_key()?.verify(DOMAIN, &message, &self.signature) {
-            return Err(Error::BadSignature("absence proof"));
-        }
+        let date = self.round.header.date().with_id(self.transaction.id());
+        self.signature.verify(committee, (DOMAIN, &message), date, "absence proof")?;
         if self.round.header.decides(&self.transaction) { Ok(()) } else { Err(Error::Premature) }
     }
 

@@ -184,6 +184,42 @@ macro_rules! file_of_fields {
     };
 }
 
+/// As [`file_of_fields`], for a file that the ledger has signed. Its version is one higher if any of
+/// the named signatures is long, so that an older verifier does not call it a forgery.
+macro_rules! ledger_file_of_fields {
+    (
+        $name:ident, $magic:literal, $version:literal, $format:literal,
+        { $($field:ident),* }, [$($($signature:ident).+),+]
+    ) => {
+        impl $name {
+            fn version(&self) -> u8 {
+                $version + u8::from($(self.$($signature).+.is_long())||+)
+            }
+        }
+
+        impl $crate::codec::Codec for $name {
+            fn write(&self, out: &mut Vec<u8>) {
+                out.extend_from_slice($magic);
+                out.push(self.version());
+                $($crate::codec::Codec::write(&self.$field, out);)*
+            }
+
+            fn read(input: &mut bytes::Bytes) -> Result<Self, $crate::Error> {
+                if $crate::codec::take(input, 4)? != $magic[..] {
+                    return Err($crate::Error::Malformed(concat!("this is not ", $format)));
+                }
+                let found = <u8 as $crate::codec::Codec>::read(input)?;
+                let wrong = |expected| $crate::Error::Version { format: $format, found, expected };
+                if !($version..=$version + 1).contains(&found) {
+                    return Err(wrong($version + 1));
+                }
+                let file = Self { $($field: $crate::codec::Codec::read(input)?),* };
+                if found == file.version() { Ok(file) } else { Err(wrong(file.version())) }
+            }
+        }
+    };
+}
+
 /// Declares a fixed-size byte string that people and JSON see as hexadecimal.
 macro_rules! byte_string {
     ($(#[$doc:meta])* $name:ident, $len:literal) => {
@@ -234,4 +270,4 @@ macro_rules! serde_as_text {
     };
 }
 
-pub(crate) use {byte_string, file_of_fields, serde_as_text};
+pub(crate) use {byte_string, file_of_fields, ledger_file_of_fields, serde_as_text};

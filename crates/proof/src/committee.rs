@@ -5,25 +5,33 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Batch, CertifyingKey, Digest, Domain, Error, Header, LedgerEntry, MemberId, MemberSet,
-    MultiSignature, NetworkId, PublicKey,
+    Batch, CertifyingKey, Digest, Domain, Error, Header, LedgerEntry, LedgerId, LedgerKey,
+    MemberId, MemberSet, MultiSignature, NetworkId, PublicKey, Scheme, Schemes, Succession,
     codec::{self, Codec},
     codec_of_fields,
     epochs::LastSuccessor,
     keys::ProvenKey,
+    succession::RetiredKey,
 };
 
 /// Tags the fingerprint of a file of version 1.
 const FLAT_FINGERPRINT_DOMAIN: Domain = Domain::new("larkspur/committee/v2");
 const FINGERPRINT_DOMAIN: Domain = Domain::new("larkspur/committee/v3");
 const DETAILS_DOMAIN: Domain = Domain::new("larkspur/committee-details/v1");
+const DETAILS_WITH_SCHEMES_DOMAIN: Domain = Domain::new("larkspur/committee-details/v2");
+/// From version 3 on, a file has a key with this prefix, which names the first release that reads it.
+const NEEDS_PREFIX: &str = "needs-larkspur-";
 
 /// The committee file as written, in JSON. [`Committee::new`] checks it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct CommitteeFile {
-    /// The format's version: [`Self::VERSION`], or [`Self::VERSION_WITH_PROTOCOL`].
+    /// The format's version: [`Self::VERSION`], [`Self::VERSION_WITH_PROTOCOL`] or
+    /// [`Self::VERSION_WITH_SCHEMES`].
     pub version: u8,
+    /// True in version 3, and otherwise absent. An older release quotes this key when it refuses the file.
+    #[serde(rename = "needs-larkspur-0.3", default, skip_serializing_if = "Option::is_none")]
+    pub needs_release: Option<bool>,
     /// The network's identity.
     pub network: NetworkId,
     /// Which of the network's committees this is.
@@ -33,8 +41,14 @@ pub struct CommitteeFile {
     pub protocol: Option<u32>,
     /// Limits that everyone must agree on.
     pub parameters: Parameters,
+    /// In version 3, the scheme of each kind of key.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub schemes: Option<Schemes>,
     /// The base ledger.
     pub ledger: LedgerEntry,
+    /// In version 3, the latest successions of the ledger's key. The last names the present one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub ledger_successions: Option<Vec<Succession>>,
     /// The members. A member's number is its place in this list.
     pub members: Vec<MemberEntry>,
 }
@@ -46,18 +60,64 @@ impl CommitteeFile {
     /// The version of a file that names one.
     pub const VERSION_WITH_PROTOCOL: u8 = 2;
 
+    /// The version of a file that also names its schemes. It is the newest that this release reads.
+    pub const VERSION_WITH_SCHEMES: u8 = 3;
+
     /// No [successor](Committee::successor)'s file is longer, so that it fits in a closing header's
     /// checkpoint, behind any state.
     pub const MAX_SUCCESSOR_BYTES: usize = 96_000;
 
-    /// The part of a fingerprint of version 2 that a contract does not act on. It takes that as one
+    /// The scheme of each kind of key, in a file of any version.
+    pub fn schemes(&self) -> Schemes {
+        let ledger = self.ledger.contract().map_or(Scheme::Ed25519, |_| Scheme::Contract);
+        self.schemes.unwrap_or(Schemes::with_ledger(ledger))
+    }
+
+    /// How often the ledger's key has been replaced.
+    pub fn ledger_key_number(&self) -> u32 {
+        Succession::last_number(self.ledger_successions.as_deref().unwrap_or_default())
+    }
+
+    /// Names `key` as the ledger's, which takes version 3. `successions` lead to it from the last
+    /// epoch's key. The file must name its protocol.
+    pub fn set_ledger_key(&mut self, key: LedgerKey, successions: Vec<Succession>) {
+        self.schemes = Some(Schemes { ledger: key.scheme(), ..self.schemes() });
+        (self.version, self.needs_release) = (Self::VERSION_WITH_SCHEMES, Some(true));
+        (self.ledger.id, self.ledger_successions) = (LedgerId::Key(key), Some(successions));
+    }
+
+    /// Checks that its version is the one that has its keys.
+    fn check_version(&self) -> Result<(), Error> {
+        let of_third = (self.needs_release, self.schemes, &self.ledger_successions);
+        let (format, expected) = match (self.protocol, of_third) {
+            (None, (None, None, None)) => ("a committee file without `protocol`", Self::VERSION),
+            (Some(_), (None, None, None)) => {
+                ("a committee file with `protocol`", Self::VERSION_WITH_PROTOCOL)
+            }
+            (Some(_), (Some(true), Some(_), Some(_))) => {
+                ("a committee file with `schemes`", Self::VERSION_WITH_SCHEMES)
+            }
+            _ => return Err(Error::Committee("it has only some of the keys of version 3".into())),
+        };
+        let found = self.version;
+        if found == expected { Ok(()) } else { Err(Error::Version { format, found, expected }) }
+    }
+
+    /// The part of a fingerprint of version 2 or 3 that a contract does not act on. It takes that as one
     /// digest, so later files may add to it.
     pub fn details(&self) -> Option<Digest> {
         let mut details = self.protocol?.to_bytes();
-        self.ledger.id.kind().write(&mut details);
+        let domain = if let Some(schemes) = self.schemes {
+            details.extend(schemes.all().map(|scheme| scheme as u8));
+            self.ledger_key_number().write(&mut details);
+            DETAILS_WITH_SCHEMES_DOMAIN
+        } else {
+            self.ledger.id.kind().write(&mut details);
+            DETAILS_DOMAIN
+        };
         self.ledger.id.write(&mut details);
         self.members.iter().for_each(|member| member.write_identity(&mut details));
-        Some(DETAILS_DOMAIN.hash(&details))
+        Some(domain.hash(&details))
     }
 
     fn fingerprint(&self) -> Digest {
@@ -143,6 +203,8 @@ pub struct Committee {
     keys: Vec<ProvenKey>,
     fingerprint: Digest,
     last_successor: LastSuccessor,
+    /// Oldest first. Only a committee that was learnt from closing proofs has any.
+    retired_ledger_keys: Vec<RetiredKey>,
 }
 
 impl Committee {
@@ -160,15 +222,22 @@ impl Committee {
             return Err(Error::Committee("it is not a JSON object".to_owned()));
         }
         let unreadable = |error: serde_json::Error| Error::Committee(error.to_string());
+        let tree: serde_json::Value = serde_json::from_str(json).map_err(unreadable)?;
+        let fields = || tree.as_object().into_iter().flatten();
+        let mut releases = fields().filter_map(|(key, _)| key.strip_prefix(NEEDS_PREFIX));
+        if let Some(release) = releases.find(|&release| release != "0.3") {
+            return Err(Error::Committee(format!("it needs Larkspur {release:?} or later")));
+        }
         let file = serde_json::from_str(json).map_err(unreadable)?;
         // Serde also takes an array for a structure, which no other verifier would.
-        let tree: serde_json::Value = serde_json::from_str(json).map_err(unreadable)?;
         let members = tree["members"].as_array().into_iter().flatten();
-        if !members.chain([&tree["parameters"], &tree["ledger"]]).all(|part| part.is_object()) {
+        let mut parts =
+            members.chain([&tree["parameters"], &tree["ledger"]]).chain(tree.get("schemes"));
+        if !parts.all(|part| part.is_object()) {
             return Err(Error::Committee("an array stands for an object".to_owned()));
         }
-        if tree.get("protocol").is_some_and(serde_json::Value::is_null) {
-            return Err(Error::Committee("protocol is null".to_owned()));
+        if let Some((key, _)) = fields().find(|(_, value)| value.is_null()) {
+            return Err(Error::Committee(format!("{key} is null")));
         }
         Self::new(file)
     }
@@ -186,17 +255,44 @@ impl Committee {
         let next = Self::from_json(str::from_utf8(json).map_err(|_| refused("it is not UTF-8"))?)?;
         let (old, new) = (&self.file, &next.file);
         let kept = |limit: fn(&Parameters) -> u32| limit(&new.parameters) >= limit(&old.parameters);
+        let mut schemes = old.schemes().all().into_iter().zip(new.schemes().all());
         let rules = [
             (new.protocol.is_some(), "a successor must name its protocol"),
             (new.network == old.network, "a successor must keep the network's id"),
             (Some(new.epoch) == old.epoch.checked_add(1), "a successor must have the next epoch"),
-            (new.ledger.id == old.ledger.id, "a successor must keep the ledger's key or contract"),
+            (new.version >= old.version, "the file's version may not fall"),
+            (
+                schemes.all(|(old, new)| old.may_become(new)),
+                "no kind of key may move back to an earlier scheme",
+            ),
+            (
+                self.hands_ledger_to(new),
+                "a successor must keep the ledger's key or contract, unless that key has appointed the next",
+            ),
             (kept(|it| it.max_payload_bytes), "max_payload_bytes may not fall"),
             (kept(|it| it.max_lifetime_ms), "max_lifetime_ms may not fall"),
             (kept(|it| it.max_segment_length), "max_segment_length may not fall"),
             (kept(|it| it.max_forced_per_round), "max_forced_per_round may not fall"),
         ];
         rules.iter().find(|(holds, _)| !holds).map_or(Ok(next), |(_, why)| Err(refused(why)))
+    }
+
+    /// Rule H4: members cannot appoint a ledger.
+    fn hands_ledger_to(&self, next: &CommitteeFile) -> bool {
+        let (number, successions) = (next.ledger_key_number(), next.ledger_successions.as_deref());
+        if number <= self.file.ledger_key_number() {
+            return number == self.file.ledger_key_number()
+                && next.ledger.id == self.file.ledger.id;
+        }
+        let follow = |key| Succession::follow(self.network(), key, successions.unwrap_or_default());
+        self.ledger_key().and_then(follow).is_ok_and(|last| Some(last) == next.ledger.key())
+    }
+
+    /// This successor of `old`, as one who has verified the `closing` header between them knows it.
+    pub(crate) fn after(mut self, old: &Self, closing: &Header) -> Self {
+        let retired = RetiredKey::by(closing, old, &self);
+        self.retired_ledger_keys = old.retired_ledger_keys.iter().cloned().chain(retired).collect();
+        self
     }
 
     /// Checks a committee file.
@@ -207,13 +303,10 @@ impl Committee {
         if let Some(text) = texts.chain([&file.ledger.url]).find(is_garbled) {
             return Err(Error::Committee(format!("{text:?} holds the character U+FFFD")));
         }
-        let (format, expected) = match file.protocol {
-            None => ("a committee file without `protocol`", CommitteeFile::VERSION),
-            Some(_) => ("a committee file with `protocol`", CommitteeFile::VERSION_WITH_PROTOCOL),
-        };
-        if file.version != expected {
-            return Err(Error::Version { format, found: file.version, expected });
-        }
+        file.check_version()?;
+        file.schemes()
+            .check(file.ledger.id.scheme())
+            .map_err(|why| Error::Committee(why.into()))?;
         let (members, limits) = (&file.members, &file.parameters);
         let identities: BTreeSet<_> = members.iter().map(|member| member.identity_key).collect();
         let certifiers: BTreeSet<_> = members.iter().map(|member| member.certifying_key).collect();
@@ -223,7 +316,12 @@ impl Committee {
         }
         let forced_limit = limits.max_segment_length.min(1 << 14);
         let has_key = file.ledger.key().is_some();
+        let last_succession = file.ledger_successions.iter().flatten().last();
         let rules = [
+            (
+                last_succession.is_none_or(|last| Some(&last.key) == file.ledger.key()),
+                "the last succession must name the ledger's key",
+            ),
             (has_key || file.protocol.is_some(), "a file with a contract must have version 2"),
             // Ethereum's nodes relay no transaction of 128 KiB, so a larger one could not be forced.
             (
@@ -252,7 +350,14 @@ impl Committee {
             })
         };
         let keys = members.iter().map(prove).collect::<Result<_, _>>()?;
-        Ok(Self { keys, fingerprint: file.fingerprint(), file, last_successor: Default::default() })
+        let (last_successor, retired_ledger_keys) = Default::default();
+        Ok(Self {
+            keys,
+            fingerprint: file.fingerprint(),
+            file,
+            last_successor,
+            retired_ledger_keys,
+        })
     }
 
     /// The file as written.
@@ -326,9 +431,14 @@ impl Committee {
         if signers < quorum { Err(Error::TooFewSigners { signers, quorum }) } else { Ok(()) }
     }
 
-    /// Fails on Ethereum, where nothing that claims the ledger's signature can be checked offline.
-    pub(crate) fn ledger_key(&self) -> Result<PublicKey, Error> {
-        self.file.ledger.key().ok_or(Error::NeedsChain)
+    /// The ledger's key, after its number. It fails on Ethereum, where nothing that claims the
+    /// ledger's signature can be checked offline.
+    pub(crate) fn ledger_key(&self) -> Result<(u32, &LedgerKey), Error> {
+        Ok((self.file.ledger_key_number(), self.file.ledger.key().ok_or(Error::NeedsChain)?))
+    }
+
+    pub(crate) fn retired_ledger_keys(&self) -> &[RetiredKey] {
+        &self.retired_ledger_keys
     }
 
     pub(crate) fn check_network(&self, found: NetworkId) -> Result<(), Error> {

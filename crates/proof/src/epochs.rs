@@ -93,8 +93,9 @@ impl LastSuccessor {
 
 /// All that a verifier trusts: the committee file that it pinned, and the closing proofs after it.
 ///
-/// Verify what has a certificate against [`Self::of`] its header. Verify evidence and settlement
-/// proofs against [`Self::nearest`], and all else against [`Self::newest`].
+/// Verify what has a certificate against [`Self::of`] its header. Verify evidence against
+/// [`Self::nearest`], a settlement proof [with all of them](crate::SettlementProof::verify_with),
+/// and all else against [`Self::newest`].
 #[derive(Clone, Debug)]
 pub struct Committees {
     /// One for each epoch, from the pinned one.
@@ -199,7 +200,7 @@ impl Committees {
         if known.is_some_and(|known| known.header() == header) {
             return Ok(false);
         }
-        let next = committee.successor(file)?;
+        let next = committee.successor(file)?.after(committee, header);
         if next.fingerprint() != header.next {
             return Err(Error::Mismatch("the next committee file"));
         }

@@ -70,6 +70,15 @@ pub enum Error {
     /// A signature does not verify.
     #[error("the signature of the {0} does not verify")]
     BadSignature(&'static str),
+    /// The ledger's signature is by a key that has been replaced, and is too late for that key. To a
+    /// verifier that pins a file with a later key, every such signature is.
+    #[error("it is signed by a key that the ledger has retired")]
+    RetiredKey,
+    /// The ledger's signature does not carry the successions that lead to its key from the known one.
+    #[error(
+        "it is signed by a later key of the ledger, which takes closing proofs or a newer committee file"
+    )]
+    UnknownLedgerKey,
     /// Data is not what a signed root or digest commits to.
     #[error("{0} does not match what was signed")]
     Mismatch(&'static str),

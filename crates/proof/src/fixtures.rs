@@ -51,7 +51,7 @@ impl Fixture {
     pub fn successor(&self, members: Range<u8>, edit: impl FnOnce(&mut CommitteeFile)) -> Self {
         Self::of_members(members, |file| {
             *file = CommitteeFile {
-                version: CommitteeFile::VERSION_WITH_PROTOCOL,
+                version: self.committee.file().version.max(CommitteeFile::VERSION_WITH_PROTOCOL),
                 epoch: self.committee.epoch() + 1,
                 protocol: Some(10),
                 members: std::mem::take(&mut file.members),
@@ -121,8 +121,11 @@ impl Fixture {
             epoch: 1,
             protocol: None,
             parameters: Parameters::default(),
+            needs_release: None,
+            schemes: None,
+            ledger_successions: None,
             ledger: LedgerEntry {
-                id: LedgerId::Key(ledger.public()),
+                id: LedgerId::Key(ledger.public().into()),
                 url: "http://127.0.0.1:7000".into(),
             },
             members: members.map(usize::from).enumerate().map(entry).collect(),

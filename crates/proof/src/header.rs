@@ -134,7 +134,7 @@ impl Header {
     }
 
     /// The same for a header that the ledger has settled, which may be of an earlier epoch than
-    /// `committee`: the ledger never changes, and no limit falls.
+    /// `committee`: the ledger vouches for all of its history, and no limit falls.
     pub fn check_settled(&self, committee: &Committee) -> Result<(), Error> {
         if self.epoch >= committee.epoch() {
             return self.check(committee);

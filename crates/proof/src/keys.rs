@@ -1,4 +1,4 @@
-//! Ed25519 (under ZIP-215's rules) for senders, links, votes and the ledger; BLS12-381 for
+//! Ed25519 (under ZIP-215's rules) for senders, links and votes; BLS12-381 for
 //! certificates, with signatures in G1 and keys in G2.
 
 use blst::{BLST_ERROR::BLST_SUCCESS, min_sig as bls};

@@ -4,7 +4,7 @@ use std::{fmt, num::NonZero, str::FromStr};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{PublicKey, codec::Codec};
+use crate::{LedgerKey, Scheme, codec::Codec};
 
 /// The base ledger's entry.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -18,8 +18,8 @@ pub struct LedgerEntry {
 
 impl LedgerEntry {
     /// The stand-in's key, if the ledger is that.
-    pub fn key(&self) -> Option<PublicKey> {
-        if let LedgerId::Key(key) = self.id { Some(key) } else { None }
+    pub fn key(&self) -> Option<&LedgerKey> {
+        if let LedgerId::Key(key) = &self.id { Some(key) } else { None }
     }
 
     /// The contract, if the ledger is Ethereum.
@@ -28,11 +28,12 @@ impl LedgerEntry {
     }
 }
 
-/// What makes a round true. It stays the same in all epochs.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// What makes a round true. A contract stays the same in all epochs, and a key changes only by a
+/// [succession](crate::Succession).
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum LedgerId {
     /// The stand-in's key, which signs final rounds and forced receipts.
-    Key(PublicKey),
+    Key(LedgerKey),
     /// A contract on Ethereum, which signs nothing. A round is true if a finalized block has its digest.
     Contract(Contract),
 }
@@ -46,9 +47,16 @@ impl LedgerId {
         }
     }
 
+    pub(crate) fn scheme(&self) -> Scheme {
+        match self {
+            Self::Key(key) => key.scheme(),
+            Self::Contract(_) => Scheme::Contract,
+        }
+    }
+
     pub(crate) fn write(&self, out: &mut Vec<u8>) {
         match self {
-            Self::Key(key) => key.write(out),
+            Self::Key(key) => out.extend_from_slice(key.bytes()),
             Self::Contract(Contract { chain_id, address, round_seconds }) => {
                 u64::from(chain_id.get()).write(out);
                 out.extend_from_slice(&address.0);
@@ -111,7 +119,7 @@ impl From<Address> for String {
                      `contract`, `round_seconds` and `url`"
 )]
 enum Written {
-    Key { key: PublicKey, url: String },
+    Key { key: LedgerKey, url: String },
     Contract { chain_id: NonZero<u32>, contract: Address, round_seconds: NonZero<u32>, url: String },
 }
 

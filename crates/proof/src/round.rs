@@ -5,8 +5,8 @@ use std::{cmp::Ordering, sync::Arc};
 use bytes::Bytes;
 
 use crate::{
-    Committee, Digest, Domain, Entries, Error, Header, Height, NetworkId, Position, Round,
-    SecretKey, Signature, Transaction, TxId,
+    Committee, Committees, Date, Digest, Domain, Entries, Error, Header, Height, LedgerSignature,
+    LedgerSigner, NetworkId, Position, Round, Signature, Transaction, TxId,
     codec::{self, Codec},
     codec_of_fields,
     merkle::{self, Path},
@@ -85,9 +85,21 @@ impl RoundHeader {
         }
     }
 
+    pub(crate) fn date(&self) -> Date {
+        Date {
+            round: self.round.max(self.settled_head.round),
+            height: self.settled_height,
+            time_ms: self.closed_ms.max(self.settled_log_time_ms),
+            expiry_ms: 0,
+        }
+    }
+
     /// Makes the round final.
-    pub fn sign(self, ledger: &SecretKey) -> FinalRound {
-        FinalRound { signature: ledger.sign(ROUND_DOMAIN, &self.digest().0), header: self }
+    pub fn sign(self, ledger: &impl LedgerSigner) -> FinalRound {
+        FinalRound {
+            signature: ledger.sign_as_ledger(ROUND_DOMAIN, &self.digest().0),
+            header: self,
+        }
     }
 
     /// The round as a contract closes it. The caller has found its digest in a finalized block.
@@ -102,14 +114,14 @@ pub struct FinalRound {
     /// The round.
     pub header: RoundHeader,
     /// The stand-in's signature, or on Ethereum [`Self::NO_SIGNATURE`].
-    pub signature: Signature,
+    pub signature: LedgerSignature,
 }
 
 codec_of_fields!(FinalRound { header, signature });
 
 impl FinalRound {
     /// What a contract's rounds have in the place of a signature.
-    pub const NO_SIGNATURE: Signature = Signature([0; 64]);
+    pub const NO_SIGNATURE: LedgerSignature = LedgerSignature::Short(Signature([0; 64]));
 
     /// Checks that this is a contract's round. `trusted` is the digest that the contract has for its
     /// number in a finalized block, by a node that the caller trusts.
@@ -122,11 +134,15 @@ impl FinalRound {
     }
 
     /// Checks that the stand-in finalized this round. On Ethereum it fails with [`Error::NeedsChain`].
+    /// Pass the [newest](Committees::newest) committee, as only that knows which keys are retired.
     pub fn verify(&self, committee: &Committee) -> Result<(), Error> {
+        self.verify_as_of(committee, self.header.date())
+    }
+
+    /// `date` also covers whatever the round is to prove.
+    fn verify_as_of(&self, committee: &Committee, date: Date) -> Result<(), Error> {
         committee.check_network(self.header.network)?;
-        let ledger = committee.ledger_key()?;
-        let good = ledger.verify(ROUND_DOMAIN, &self.header.digest().0, &self.signature);
-        if good { Ok(()) } else { Err(Error::BadSignature("round")) }
+        self.signature.verify(committee, (ROUND_DOMAIN, &self.header.digest().0), date, "round")
     }
 }
 
@@ -177,21 +193,29 @@ pub struct ForcedReceipt {
     /// Its forced slot.
     pub position: Position,
     /// The ledger's signature.
-    pub signature: Signature,
+    pub signature: LedgerSignature,
 }
 
 impl ForcedReceipt {
     /// Issues a receipt.
-    pub fn sign(network: NetworkId, id: TxId, position: Position, ledger: &SecretKey) -> Self {
-        let signature = ledger.sign(RECEIPT_DOMAIN, &Self::message(network, &id, position));
+    pub fn sign(
+        network: NetworkId,
+        id: TxId,
+        position: Position,
+        ledger: &impl LedgerSigner,
+    ) -> Self {
+        let signature =
+            ledger.sign_as_ledger(RECEIPT_DOMAIN, &Self::message(network, &id, position));
         Self { id, position, signature }
     }
 
     /// Checks that the committee's ledger issued it, and returns the forced slot.
     pub fn verify(&self, committee: &Committee) -> Result<Position, Error> {
         let message = Self::message(committee.network(), &self.id, self.position);
-        let good = committee.ledger_key()?.verify(RECEIPT_DOMAIN, &message, &self.signature);
-        if good { Ok(self.position) } else { Err(Error::BadSignature("receipt")) }
+        // A receipt is given while the round before is the last.
+        let date = Date::of_round(Round(self.position.round.0.saturating_sub(1))).with_id(&self.id);
+        self.signature.verify(committee, (RECEIPT_DOMAIN, &message), date, "receipt")?;
+        Ok(self.position)
     }
 
     fn message(network: NetworkId, id: &TxId, position: Position) -> Vec<u8> {
@@ -220,7 +244,7 @@ impl ForcedProof {
 
     /// Checks everything, and returns the forced slot.
     pub fn verify(&self, committee: &Committee) -> Result<Position, Error> {
-        self.round.verify(committee)?;
+        self.round.verify_as_of(committee, self.round.header.date().with_id(&self.id))?;
         self.check_path()
     }
 
@@ -268,8 +292,21 @@ impl SettlementProof {
 
     /// Checks everything, and returns the settled position.
     pub fn verify(&self, committee: &Committee) -> Result<Position, Error> {
-        self.round.verify(committee)?;
+        self.verify_round(committee)?;
         self.check_paths(committee)
+    }
+
+    /// The same for a proof of any epoch that `known` has. Only this refuses a key that was retired
+    /// after the header's epoch.
+    pub fn verify_with(&self, known: &Committees) -> Result<Position, Error> {
+        self.verify_round(known.newest())?;
+        self.check_paths(known.nearest(self.header.epoch))
+    }
+
+    /// Checks only the signature of its round, and that its key may speak of this transaction.
+    pub fn verify_round(&self, committee: &Committee) -> Result<(), Error> {
+        let date = self.round.header.date().with_header(&self.header).with_id(&self.id);
+        self.round.verify_as_of(committee, date)
     }
 
     /// The same on Ethereum, where the round is [checked by its digest](FinalRound::verify_on_chain).
@@ -293,8 +330,12 @@ impl SettlementProof {
     }
 }
 
-codec::file_of_fields!(ForcedReceipt, b"LKFR", 1, "a forced receipt", { id, position, signature });
-codec::file_of_fields!(ForcedProof, b"LKFP", 2, "a forced proof", { round, id, entry, path });
-codec::file_of_fields!(SettlementProof, b"LKSP", 2, "a settlement proof", {
+codec::ledger_file_of_fields!(ForcedReceipt, b"LKFR", 1, "a forced receipt", {
+    id, position, signature
+}, [signature]);
+codec::ledger_file_of_fields!(ForcedProof, b"LKFP", 2, "a forced proof", {
+    round, id, entry, path
+}, [round.signature]);
+codec::ledger_file_of_fields!(SettlementProof, b"LKSP", 2, "a settlement proof", {
     round, header, header_path, id, entry, path
-});
+}, [round.signature]);

@@ -41,6 +41,7 @@ class Dev:
     committee: Committee
     pids: list[int]
     ethereum_url: str | None
+    ledger_pid: int
 
 
 @contextmanager
@@ -50,7 +51,9 @@ def run_dev(dir, flags=("--round-seconds=0.5",)):
         try:
             started = json.loads(process.stdout.readline())
             committee = Committee.load(dir / "larkspur-dev/committee.json")
-            yield Dev(dir, committee, started["pids"], started.get("ethereum_url"))
+            yield Dev(
+                dir, committee, started["pids"], started.get("ethereum_url"), started["ledger_pid"]
+            )
         finally:
             process.send_signal(signal.SIGINT)
             process.communicate()

@@ -1,4 +1,4 @@
-"""The verifier against docs/spec/epoch-vectors.json."""
+"""The verifier against docs/spec/epoch-vectors.json and key-vectors.json."""
 
 import json
 import random
@@ -13,10 +13,12 @@ from larkspur import Committee, Committees, Header, Invalid, Verifier
 from larkspur._encoding import decode
 
 EPOCHS = json.loads((ROOT / "docs/spec/epoch-vectors.json").read_text())
+KEYS = json.loads((ROOT / "docs/spec/key-vectors.json").read_text())
+TRUSTED = EPOCHS["verifiers"] | KEYS["verifiers"]
 
 
 def trusted(name):
-    entry = EPOCHS["verifiers"][name]
+    entry = TRUSTED[name]
     committees = Committees(Committee.parse(json.dumps(entry["committee"])))
     with suppress(Invalid):
         committees.learn(bytes.fromhex(entry["closing_proofs"]))
@@ -34,7 +36,7 @@ def learn(verifier, data):
     return committees.newest
 
 
-EPOCH_VERIFIERS = {name: Verifier(trusted(name)) for name in EPOCHS["verifiers"]}
+EPOCH_VERIFIERS = {name: Verifier(trusted(name)) for name in TRUSTED}
 EPOCH_SECTIONS = SECTIONS | {
     "closing_proofs": (
         learn,
@@ -45,7 +47,7 @@ EPOCH_SECTIONS = SECTIONS | {
         lambda it: {"follows": it[1].follows(it[0]), "may_lead_to": it[0].may_lead_to(it[1])},
     ),
 }
-INPUTS = sorted(set(EPOCHS) - {"version", "verifiers", "committee_files"})
+INPUTS = sorted({*EPOCHS, *KEYS} - {"version", "verifiers", "committee_files"})
 
 
 @pytest.mark.parametrize(
@@ -53,7 +55,7 @@ INPUTS = sorted(set(EPOCHS) - {"version", "verifiers", "committee_files"})
     [
         pytest.param(section, item, id=f"{section}: {item['name']}")
         for section in INPUTS
-        for item in EPOCHS[section]
+        for item in EPOCHS.get(section, []) + KEYS.get(section, [])
     ],
 )
 def test_bytes(section, item):
@@ -65,12 +67,20 @@ def test_bytes(section, item):
         assert describe(verify(verifier, data)) == item["expect"]
 
 
-@pytest.mark.parametrize("item", EPOCHS["committee_files"], ids=lambda item: item["name"])
+@pytest.mark.parametrize(
+    "item", EPOCHS["committee_files"] + KEYS["committee_files"], ids=lambda item: item["name"]
+)
 def test_committee_file(item):
     if "error" in item:
         assert rejection(Committee.parse, item["text"]) == item["error"]
     else:
         assert of_committee(Committee.parse(item["text"])) == item["expect"]
+
+
+def test_a_file_for_a_later_release_names_it():
+    [item] = [it for it in KEYS["committee_files"] if it["name"] == "for a later release"]
+    with pytest.raises(Invalid, match=r"needs Larkspur '9\.1' or later"):
+        Committee.parse(item["text"])
 
 
 def test_changed_closing_proofs_raise_only_invalid():

@@ -1,7 +1,7 @@
 // Offline: nothing under proof/ uses the network.
 export { type Batch, type Entry, verifyBatch } from "./proof/batch.js";
 export type { Hex } from "./proof/codec.js";
-export type { Contract, Member, Parameters } from "./proof/committee-file.js";
+export type { Contract, Member, Parameters, Schemes } from "./proof/committee-file.js";
 export { Committee } from "./proof/committee.js";
 export {
   type ClosingProof,
@@ -43,6 +43,7 @@ export {
   verifyInbox,
   verifySettlementProof,
 } from "./proof/settlement.js";
+export type { Scheme, Succession } from "./proof/succession.js";
 export { type Transaction, verifyTransaction } from "./proof/transaction.js";
 export { Order, type OrderFields } from "./order.js";
 export { RemoteSender, Sender, type SignOptions } from "./sender.js";

@@ -37,6 +37,7 @@ import {
   joinSettlement,
   type LedgerProof,
   NEEDS_CHAIN,
+  type Placed,
   rulesOut,
   verifyAbsenceProof,
   verifyFinalRound,
@@ -45,6 +46,7 @@ import {
   verifySettlementProof,
 } from "./proof/settlement.js";
 import { checkSigned, type Transaction } from "./proof/transaction.js";
+import { claimOf, reanchorer } from "./reanchor.js";
 import { type Code, isFinal, Refusal } from "./refusal.js";
 import { Searches, type Source } from "./search.js";
 import { Sender } from "./sender.js";
@@ -303,32 +305,15 @@ export class Ledger {
     options: CallOptions = {},
   ): Promise<(LedgerProof | undefined)[]> {
     expect(Array.isArray(held), "the pre-confirmations", "in an array");
-    const byHeight = new Map<bigint, Preconfirmation[]>();
-    for (const each of held) {
-      expectPreconfirmation(each);
-      const { height } = each.certified.header;
-      if (!byHeight.get(height)?.push(each)) byHeight.set(height, [each]);
-    }
-    const heights = BigUint64Array.from(byHeight.keys()).sort();
+    held.forEach((each) => expectPreconfirmation(each));
     const proofs = new Map<Preconfirmation, LedgerProof>();
-    for (let done = 0; done < heights.length;) {
-      const asked = [...heights.subarray(done, done + MAX_SETTLE_HEIGHTS)];
-      const answer = await this.#call("not_found", options, async (url, signal) => {
-        const body = await readJson(await open(url, `/v1/settlements?heights=${asked}`, signal));
-        const round = await this.#verifiedRound(binary(body, "final_round"), signal);
-        return this.#catchingUp(url, async () =>
-          this.#join(
-            body,
-            round,
-            asked.map((height) => byHeight.get(height)!),
-          ),
-        );
-      });
-      if (answer.status !== "answered") {
-        if (answer.refusal.code === "not_found") break;
-        throw answer.refusal;
-      }
-      for (const [each, proof] of answer.value.flat()) {
+    const joiner = (round: FinalRound, body: Json) => {
+      const encodedRound = binary(body, "final_round");
+      return (batch: readonly Preconfirmation[], headerPath: Uint8Array) =>
+        joinSettlement(this.committees, round, { round: encodedRound, headerPath }, batch);
+    };
+    for await (const page of this.#joinByHeight(held, joiner, options)) {
+      for (const [each, proof] of page) {
         if (!proof) {
           // Either the server has lied, or the committee has.
           const settled = await this.#settledHeader(each.certified.header.height, options);
@@ -337,11 +322,73 @@ export class Ledger {
         }
         proofs.set(each, proof);
       }
-      done += answer.value.length;
     }
     const unsettled = held.filter((each) => !proofs.has(each));
     if (unsettled.length > 0) await this.#checkUnsettled(unsettled, options);
     return held.map((each) => proofs.get(each));
+  }
+
+  /**
+   * A settlement proof under the ledger's present key, for each `.lksp` or `.lkpc` file. It is
+   * `undefined` for one that the ledger does not prove: a forged one, or one that has not settled yet.
+   * The old files need not verify against the pinned committee.
+   */
+  async reanchor(
+    old: readonly Uint8Array[],
+    options: CallOptions = {},
+  ): Promise<(LedgerProof | undefined)[]> {
+    expect(Array.isArray(old), "the proofs", "in an array");
+    expectCallOptions(options);
+    const claims = old.map(claimOf);
+    await this.#refreshIfDue(options);
+    const proofs = new Map<Placed, LedgerProof | undefined>();
+    const possible = claims.filter(({ certified }) => certified.header.height > 0n);
+    const joiner = (round: FinalRound, body: Json) => reanchorer(this.committees, round, body);
+    for await (const page of this.#joinByHeight(possible, joiner, options)) {
+      for (const [each, proof] of page) proofs.set(each, proof);
+    }
+    return claims.map((each) => proofs.get(each));
+  }
+
+  /** Asks for the paths of the claims' batches, until one is not settled. Gives each claim with its proof. */
+  async *#joinByHeight<T extends Placed>(
+    claims: readonly T[],
+    joiner: (
+      round: FinalRound,
+      body: Json,
+    ) => (batch: readonly T[], path: Uint8Array) => (LedgerProof | undefined)[],
+    options: CallOptions,
+  ): AsyncGenerator<(readonly [T, LedgerProof | undefined])[]> {
+    const byHeight = new Map<bigint, T[]>();
+    for (const each of claims) {
+      const { height } = each.certified.header;
+      if (!byHeight.get(height)?.push(each)) byHeight.set(height, [each]);
+    }
+    const heights = BigUint64Array.from(byHeight.keys()).sort();
+    for (let done = 0; done < heights.length;) {
+      const asked = [...heights.subarray(done, done + MAX_SETTLE_HEIGHTS)];
+      const answer = await this.#call("not_found", options, async (url, signal) => {
+        const body = await readJson(await open(url, `/v1/settlements?heights=${asked}`, signal));
+        const round = await this.#verifiedRound(binary(body, "final_round"), signal);
+        const paths = body.header_paths;
+        const fits = Array.isArray(paths) && paths.length >= 1 && paths.length <= asked.length;
+        ensure(fits, "malformed", "the answer has no path, or too many");
+        const join = joiner(round, body);
+        return this.#catchingUp(url, async () =>
+          (paths as unknown[]).map((path, number) => {
+            const batch = byHeight.get(asked[number]!)!;
+            const proofs = join(batch, binary({ path }, "path"));
+            return batch.map((each, at) => [each, proofs[at]] as const);
+          }),
+        );
+      });
+      if (answer.status !== "answered") {
+        if (answer.refusal.code === "not_found") return;
+        throw answer.refusal;
+      }
+      yield answer.value.flat();
+      done += answer.value.length;
+    }
   }
 
   /** A false one may be at a height that the settled log never reaches. */
@@ -356,18 +403,6 @@ export class Ledger {
       const certified = verifyPreconfirmation(this.committees.nearest(header.epoch), each.bytes);
       await this.#refute(certified, await this.#settledHeader(height, options), options.signal);
     }
-  }
-
-  /** For each of the first `batches` that `body` has a path for, its pre-confirmations and their proofs. */
-  #join(body: Json, round: FinalRound, batches: readonly Preconfirmation[][]) {
-    const [encodedRound, paths] = [binary(body, "final_round"), body.header_paths];
-    const fits = Array.isArray(paths) && paths.length >= 1 && paths.length <= batches.length;
-    ensure(fits, "malformed", "the answer has no path, or too many");
-    return (paths as unknown[]).map((path, number) => {
-      const encoded = { round: encodedRound, headerPath: binary({ path }, "path") };
-      const proofs = joinSettlement(this.committees, round, encoded, batches[number]!);
-      return batches[number]!.map((each, at) => [each, proofs[at]] as const);
-    });
   }
 
   /** `waitHonoured`, which then gives the pre-confirmation its final certificate. */

@@ -1,4 +1,4 @@
-// docs/spec/epoch-vectors.json, and how to verify the sections that only it has.
+// docs/spec/epoch-vectors.json and key-vectors.json, and how to verify the sections that only they have.
 
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
@@ -9,8 +9,10 @@ import { decode } from "../dist/proof/codec.js";
 import { readHeader } from "../dist/proof/header.js";
 import { fromHex } from "./vectors.js";
 
-export const epochVectors = JSON.parse(
-  readFileSync(new URL("../../../docs/spec/epoch-vectors.json", import.meta.url), "utf8"),
+export const [epochVectors, keyVectors] = ["epoch", "key"].map((name) =>
+  JSON.parse(
+    readFileSync(new URL(`../../../docs/spec/${name}-vectors.json`, import.meta.url), "utf8"),
+  ),
 );
 
 const verifiers = new Map();
@@ -18,7 +20,8 @@ const verifiers = new Map();
 /** The verifier of this name. Each is made when it is first needed, as that is slow. */
 export function trusted(name) {
   if (!verifiers.has(name)) {
-    const { committee, closing_proofs } = epochVectors.verifiers[name];
+    const { committee, closing_proofs } =
+      epochVectors.verifiers[name] ?? keyVectors.verifiers[name];
     const committees = new sdk.Committees(sdk.Committee.parse(JSON.stringify(committee)));
     const learn = () => committees.learn(fromHex(closing_proofs));
     if (name === "stopped") assert.throws(learn, { code: "rival_closing" });

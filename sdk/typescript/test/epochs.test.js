@@ -5,7 +5,7 @@ import { describe, test } from "node:test";
 
 import * as sdk from "@larkspur/sdk";
 
-import { EPOCH_SECTIONS, epochVector, epochVectors, trusted } from "./epoch-vectors.js";
+import { EPOCH_SECTIONS, epochVector, epochVectors, keyVectors, trusted } from "./epoch-vectors.js";
 import { ASYNC_METHODS, describeCommittee, SECTIONS } from "./sections.js";
 import { fromHex } from "./vectors.js";
 
@@ -14,7 +14,10 @@ async function expectOf({ error, expect }, run) {
   else assert.deepEqual(await run(), expect);
 }
 
-const { version, verifiers, committee_files, ...sections } = epochVectors;
+const lists = [epochVectors, keyVectors]
+  .flatMap(Object.entries)
+  .filter(([, it]) => Array.isArray(it));
+const committee_files = [...epochVectors.committee_files, ...keyVectors.committee_files];
 
 describe("committee_files", () => {
   for (const item of committee_files) {
@@ -22,7 +25,7 @@ describe("committee_files", () => {
   }
 });
 
-for (const [section, items] of Object.entries(sections)) {
+for (const [section, items] of lists.filter(([section]) => section !== "committee_files")) {
   const [[verify, say], method] = [
     SECTIONS[section] ?? EPOCH_SECTIONS[section],
     ASYNC_METHODS[section],
@@ -38,6 +41,11 @@ for (const [section, items] of Object.entries(sections)) {
     }
   });
 }
+
+test("a file for a later release names it", () => {
+  const { text } = committee_files.find(({ name }) => name === "for a later release");
+  assert.throws(() => sdk.Committee.parse(text), /needs Larkspur "9.1" or later/);
+});
 
 test("a remembered certificate is refused once a closing proof rules it out", async () => {
   const verifier = new sdk.Verifier(trusted("1").copy());

@@ -68,6 +68,7 @@ export async function startNetwork({
   return {
     members: started.members,
     ethereumUrl: started.ethereum_url,
+    ledgerPid: started.ledger_pid,
     committeePath: started.committee,
     committeeText,
     scratch,

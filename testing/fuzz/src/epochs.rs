@@ -57,7 +57,7 @@ pub const SUCCESSOR: Target = Target {
     run: |input| {
         let Ok(next) = committee().successor(input) else { return false };
         let (old, new) = (committee().file(), next.file());
-        assert_eq!((new.network, new.ledger.id, new.epoch), (old.network, old.ledger.id, 2));
+        assert_eq!((new.network, &new.ledger.id, new.epoch), (old.network, &old.ledger.id, 2));
         // Whatever the old committee could sequence, the new one can.
         assert!(SAMPLE.transactions.iter().all(|it| it.verify(&next).is_ok()));
         assert!(new.parameters.max_lifetime_ms >= old.parameters.max_lifetime_ms);

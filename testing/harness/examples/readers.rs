@@ -188,7 +188,7 @@ impl Bench {
         larkspur_ledger::create_directories(&dirs, &self.fixture.ledger.public())?;
         let service = Service::open(larkspur_ledger::Config {
             committee: self.fixture.committee.clone(),
-            key: self.fixture.ledger.clone(),
+            key: self.fixture.ledger.clone().into(),
             dirs,
             round_length: Duration::from_secs(3_600),
             signing_delay: Duration::ZERO,

@@ -348,6 +348,11 @@ impl Cluster {
         self.servers.get(&Node::Member(member))?.process.pid()
     }
 
+    /// The same for the ledger.
+    pub fn ledger_pid(&self) -> Option<u32> {
+        self.servers.get(&Node::Ledger)?.process.pid()
+    }
+
     /// What has become of the packets so far, if it plays real ones.
     pub fn packet_counts(&self) -> Option<PacketCounts> {
         self.network.as_ref()?.packet_counts()

@@ -220,7 +220,7 @@ impl Layout {
                 let (data, mirror) = (self.ledger_data(), self.ledger_mirror());
                 let dirs = larkspur_ledger::Directories { data, mirror };
                 larkspur_ledger::create_directories(&dirs, &key).map_err(failed)?;
-                LedgerId::Key(key)
+                LedgerId::Key(key.into())
             }
         };
         let issuer = larkspur_ledger::generate_key(&self.dir.join(ISSUER_FILE)).map_err(failed)?;
@@ -237,6 +237,9 @@ impl Layout {
             epoch: 1,
             protocol: None,
             parameters: plan.parameters,
+            needs_release: None,
+            schemes: None,
+            ledger_successions: None,
             ledger: LedgerEntry { id, url: plan.ledger_url.clone() },
             members: keys.iter().zip(&plan.members).enumerate().map(entry).collect(),
         };

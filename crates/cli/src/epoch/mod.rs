@@ -15,6 +15,7 @@ use larkspur_proof::{Committees, Plan, codec::Codec};
 
 use crate::{
     common::{Advise, CommitteeArg, Exit, Failure, Output, Result, TrustArgs},
+    setup::create_json,
     user::{self, Listing, OutArgs},
 };
 
@@ -31,7 +32,7 @@ pub struct Args {
 #[derive(clap::Subcommand)]
 enum Command {
     Fetch(FetchArgs),
-    Plan(plan::Args),
+    Plan(Box<plan::Args>),
     Show(show::Args),
     Sign(sign::Args),
     Submit(submit::Args),
@@ -52,6 +53,9 @@ enum Command {
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  larkspur epoch fetch --out epochs.lkcp --overwrite")]
 struct FetchArgs {
+    /// Also save the newest committee file here, for those who are to pin it. The file must not exist
+    #[arg(long, value_name = "FILE")]
+    committee_out: Option<PathBuf>,
     #[command(flatten)]
     out: OutArgs,
     #[command(flatten)]
@@ -62,7 +66,7 @@ struct FetchArgs {
 pub async fn run(args: Args, output: Output) -> Result {
     match args.command {
         Command::Fetch(args) => fetch(args, output).await,
-        Command::Plan(args) => plan::run(args, output).await,
+        Command::Plan(args) => plan::run(*args, output).await,
         Command::Show(args) => show::run(args, output).await,
         Command::Sign(args) => sign::run(args, output).await,
         Command::Submit(args) => submit::run(args, output).await,
@@ -137,6 +141,9 @@ async fn fetch(args: FetchArgs, output: Output) -> Result {
     let (_, known) = ask_network(&args.committee).await?;
     if args.out.is_given() {
         args.out.write(None, "lkcp", &known.closing_proofs())?;
+    }
+    if let Some(path) = &args.committee_out {
+        create_json(path, known.newest().file())?;
     }
     let listing = Listing::of(&known);
     output.print(&listing, &listing)

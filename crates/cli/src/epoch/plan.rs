@@ -2,14 +2,15 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, ensure};
-use larkspur_proof::{CommitteeFile, MemberEntry, Plan, codec::Codec};
+use anyhow::{Context, anyhow, ensure};
+use larkspur_client::Client;
+use larkspur_proof::{CommitteeFile, Digest, MemberEntry, Plan, Succession, codec::Codec};
 
 use super::{ask_network, invalid, now_ms, show::Summary};
 use crate::{
     common::{Advise, Output, Result, TrustArgs},
     setup::read_json,
-    user::OutArgs,
+    user::{self, OutArgs},
 };
 
 /// Step 1, for anyone: write a plan, which names the next committee
@@ -40,6 +41,9 @@ pub struct Args {
     /// Change where the ledger is reached
     #[arg(long, value_name = "URL")]
     ledger_url: Option<String>,
+    /// Retire the ledger's earlier keys for this one, as `larkspur ledger new-key` printed it. The ledger must already run with it
+    #[arg(long, value_name = "KEY")]
+    ledger_key: Option<Digest>,
     /// Raise the limit on a payload
     #[arg(long, value_name = "N")]
     max_payload_bytes: Option<u32>,
@@ -71,9 +75,12 @@ fn assignment(text: &str) -> anyhow::Result<(String, String)> {
 }
 
 pub async fn run(args: Args, output: Output) -> Result {
-    let (_, known) = ask_network(&args.committee).await?;
+    let (client, known) = ask_network(&args.committee).await?;
     let (current, advice) = (known.newest(), "`larkspur status` lists the current members");
-    let file = args.next_file(current.file()).advise(advice)?;
+    let mut file = args.next_file(current.file()).advise(advice)?;
+    if let Some(name) = args.ledger_key {
+        name_ledger_key(&mut file, name, &client).await?;
+    }
     let expiry_ms = now_ms() + u64::from(args.expires_in) * 1_000;
     let plan = Plan::new(current, serde_json::to_vec(&file)?.into(), expiry_ms).map_err(invalid)?;
     let (summary, out) = (Summary::of(&plan, current)?, args.out.or("plan.lkpl"));
@@ -81,6 +88,23 @@ pub async fn run(args: Args, output: Output) -> Result {
     let path = out.write(None, "lkpl", &plan.to_bytes())?;
     let next = format!("Send {} to every operator of both committees.", path.display());
     output.print(&summary, format_args!("{summary}\n{next}"))
+}
+
+/// The ledger's signatures carry the successions, so they are taken from its newest round.
+async fn name_ledger_key(file: &mut CommitteeFile, name: Digest, client: &Client) -> Result {
+    if file.ledger.key().context("a contract has no key, and cannot be replaced")?.name() == name {
+        return Err(anyhow!("the committee file names that key already"))
+            .advise("leave out --ledger-key");
+    }
+    let round = client.ledger_status().await.map_err(user::explain)?.final_round;
+    let round = round.context("the ledger has closed no round yet").advise("wait for its first")?;
+    let is_new = |it: &&Succession| it.number > file.ledger_key_number();
+    let successions = Vec::from_iter(round.signature.successions().iter().filter(is_new).cloned());
+    let key = successions.last().map(|last| last.key.clone()).filter(|key| key.name() == name);
+    let key = (key.context("the ledger does not sign with that key"))
+        .advise("restart it with the file that `larkspur ledger new-key` wrote")?;
+    file.set_ledger_key(key, successions);
+    Ok(())
 }
 
 impl Args {
@@ -92,7 +116,7 @@ impl Args {
             "the protocol is already {protocol}"
         );
         let mut file = CommitteeFile {
-            version: CommitteeFile::VERSION_WITH_PROTOCOL,
+            version: current.version.max(CommitteeFile::VERSION_WITH_PROTOCOL),
             epoch: current.epoch.saturating_add(1),
             protocol: self.protocol.or(Some(protocol)),
             ..current.clone()

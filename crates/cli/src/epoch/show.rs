@@ -2,7 +2,7 @@
 
 use std::{fmt, path::PathBuf};
 
-use larkspur_proof::{Committee, CommitteeFile, Digest, MemberEntry, Plan, Side};
+use larkspur_proof::{Committee, CommitteeFile, Digest, LedgerKey, MemberEntry, Plan, Side};
 use serde::Serialize;
 use serde_json::{Value, json};
 
@@ -86,7 +86,16 @@ fn changes(old: &CommitteeFile, new: &CommitteeFile) -> Vec<String> {
         lines.extend(differences(&format!("{name}: "), &was, &is));
     }
     lines.extend(differences("", &json!(old.parameters), &json!(new.parameters)));
-    lines.extend(differences("the ledger's ", &json!(old.ledger), &json!(new.ledger)));
+    let [was, is] = [old, new].map(|file| {
+        json!({ "key": file.ledger.key().map(LedgerKey::name), "scheme": file.schemes().ledger, "url": file.ledger.url })
+    });
+    lines.extend(differences("the ledger's ", &was, &is));
+    if new.version > old.version.max(CommitteeFile::VERSION_WITH_PROTOCOL) {
+        lines.push(format!(
+            "the file gets version {}, which release 0.2.0 cannot read",
+            new.version
+        ));
+    }
     let protocol = new.protocol.filter(|_| new.protocol != old.protocol);
     lines.extend(protocol.map(|protocol| format!("the members speak protocol {protocol}")));
     lines

@@ -53,9 +53,9 @@ pub async fn run(args: Args, output: Output) -> Result {
             invalid(error).advise("get their signatures, or go on without them with --quorum")
         );
     }
-    operator::check_ledger_url(known.newest(), &next).await.map_err(|error| {
+    operator::check_ledger(known.newest(), &next, None).await.map_err(|error| {
         Failure::new(Exit::Refused, error)
-            .advise("nothing was submitted: serve the ledger there first, or have a new plan made")
+            .advise("nothing was submitted: put that right first, or have a new plan made")
     })?;
     let known = match require_a_ready_quorum(&plan, &next, output).await {
         Ok(()) => {

@@ -74,6 +74,9 @@ pub fn assemble(args: AssembleArgs, output: Output) -> Result {
         epoch: 1,
         protocol: contract.map(|_| PROTOCOL_VERSION.into()),
         parameters: args.parameters.into(),
+        needs_release: None,
+        schemes: None,
+        ledger_successions: None,
         ledger,
         members: members.collect::<anyhow::Result<_>>()?,
     };

@@ -69,7 +69,7 @@ pub fn ledger(args: LedgerArgs, output: Output) -> Result {
     create_directories(&Directories::new(data, args.mirror), &key)
         .inspect_err(|_| _ = fs::remove_file(&path))
         .advise("give --data and --mirror two empty directories that you can write to")?;
-    publish(&LedgerEntry { id: LedgerId::Key(key), url: args.url }, &path, output)
+    publish(&LedgerEntry { id: LedgerId::Key(key.into()), url: args.url }, &path, output)
 }
 
 /// A directory holds one entry, so one that has it is refused before anything is made there.

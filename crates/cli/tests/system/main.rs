@@ -16,6 +16,7 @@ mod ethereum;
 mod files;
 mod flood;
 mod followers;
+mod keys;
 mod known_issues;
 mod old_ledger;
 mod operators;

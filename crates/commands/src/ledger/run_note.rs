@@ -7,16 +7,20 @@ use std::{
 };
 
 use anyhow::anyhow;
-use larkspur_proof::{Domain, NetworkId, SecretKey};
+use larkspur_proof::{Committee, Domain, LedgerSecret, NetworkId};
 
 use crate::common::{Advise, Result};
 
 const RUN_NOTE: Domain = Domain::new("larkspur/run-note/v1");
 
 /// This user's note in `dir`. It fails if the ledger has since run as another, whose note knows more.
-pub(super) fn path(dir: &Path, key: &SecretKey, network: NetworkId) -> Result<PathBuf> {
-    let name_for = |user| name(key, network, user);
-    let own = dir.join(name_for(rustix::process::geteuid().as_raw()));
+pub(super) fn path(dir: &Path, key: &LedgerSecret, first: &Committee) -> Result<PathBuf> {
+    let first_key = first.file().ledger.key().map_or_else(|| key.public().name(), |it| it.name());
+    let (prefix, user) =
+        (format!("larkspur-ledger-{first_key}-"), rustix::process::geteuid().as_raw());
+    let name_for = |user| name(&prefix, key, first.network(), user);
+    let earlier = (!key.successions().is_empty()).then(|| newest_with_prefix(dir, &prefix, user));
+    let own = earlier.flatten().unwrap_or_else(|| dir.join(name_for(user)));
     let Some(other) = newer_than(&own, dir, name_for) else { return Ok(own) };
     let (other, own) = (other.display(), own.display());
     Err(anyhow!("the ledger last ran as another user: its run note is {other}, and not {own}"))
@@ -27,9 +31,21 @@ pub(super) fn path(dir: &Path, key: &SecretKey, network: NetworkId) -> Result<Pa
 
 /// All copies of a ledger that one user runs share a note. Nobody without the key can guess its name,
 /// and take that first.
-fn name(key: &SecretKey, network: NetworkId, user: u32) -> String {
-    let secret = key.sign(RUN_NOTE, &[&network.0[..], &user.to_be_bytes()].concat());
-    format!("larkspur-ledger-{}-{}", key.public(), RUN_NOTE.hash(&secret.0))
+fn name(prefix: &str, key: &LedgerSecret, network: NetworkId, user: u32) -> String {
+    format!("{prefix}{}", key.keyed_hash(RUN_NOTE, &[&network.0[..], &user.to_be_bytes()].concat()))
+}
+
+/// A later key goes on with the note that an earlier one began, whose name it cannot work out.
+fn newest_with_prefix(dir: &Path, prefix: &str, user: u32) -> Option<PathBuf> {
+    let written = |entry: DirEntry| {
+        let file = entry.metadata().ok().filter(|it| it.is_file() && it.uid() == user)?;
+        entry
+            .file_name()
+            .to_str()?
+            .starts_with(prefix)
+            .then_some((file.modified().ok()?, entry.path()))
+    };
+    fs::read_dir(dir).ok()?.flatten().filter_map(written).max().map(|(_, path)| path)
 }
 
 /// Only a file with the name for its owner is a note, so a user who lacks the key cannot make one.

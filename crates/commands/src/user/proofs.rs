@@ -128,6 +128,14 @@ pub fn invalid(path: &Path, error: &Error) -> Failure {
             "it may be genuine: get the closing proofs with `larkspur epoch fetch --out FILE`, and \
              pass --closing-proofs FILE"
         }
+        Error::UnknownLedgerKey => {
+            "it may be genuine: get the closing proofs with `larkspur epoch fetch --out FILE`, and \
+             pass --closing-proofs FILE"
+        }
+        Error::RetiredKey => {
+            "do not rely on it as it is: if it is genuine, `larkspur reanchor` proves it under the \
+             ledger's present key"
+        }
         Error::OutsideEpoch { .. } => {
             "do not rely on it: `larkspur evidence` names the members whose keys signed it"
         }

@@ -95,17 +95,18 @@ impl Receipt {
 }
 
 impl Settlement {
-    /// It rests on the ledger alone, whose key or contract never changes. So the committee file of
-    /// any epoch verifies it, with no closing proofs. On Ethereum, `trusted` is the proof's round's digest.
+    /// It rests on the ledger alone. So the committee file of any epoch verifies it, with no closing
+    /// proofs, unless that file has retired the key. On Ethereum, `trusted` is the proof's round's digest.
     pub async fn verify(&self, path: &Path, client: &Client, trusted: Option<Digest>) -> Result {
         let Self { proof, round, .. } = self;
         let mismatch = |what| Err(invalid(path, &Error::Mismatch(what)));
         let committee = &client.committees().nearest(proof.header.epoch).clone();
-        let is_final = match (proof.round.verify(committee), trusted) {
+        let is_final = match (proof.verify_round(client.committees().newest()), trusted) {
             (Err(Error::NeedsChain), Some(digest)) => {
                 proof.round.verify_on_chain(committee, &digest).map_err(Into::into)
             }
-            _ => client.verify_round(&proof.round).await,
+            (Err(Error::NeedsChain), None) => client.verify_round(&proof.round).await,
+            (verified, _) => verified.map_err(Into::into),
         };
         blame(path, is_final)?;
         self.check_entry(committee).map_err(|error| invalid(path, &error))?;

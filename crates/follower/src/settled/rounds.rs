@@ -149,7 +149,12 @@ impl Rounds {
         }
         // A follower that began midway lists only the later headers of its first round.
         let read = |archive: Archive| async move { archive.unverified_round(number).await };
-        match unless_pruned(self.archives.read(read).await)? {
+        // An archive's copy may have another signature, as when the ledger has replaced its key.
+        let as_own = |mut theirs: SettlingRound| {
+            theirs.inbox.round.signature.clone_from(&own.round.inbox.round.signature);
+            theirs
+        };
+        match unless_pruned(self.archives.read(read).await)?.map(as_own) {
             Some(whole) if whole.inbox == own.round.inbox && whole.digest_at(height).is_some() => {
                 self.cache(whole).await
             }

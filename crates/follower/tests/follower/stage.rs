@@ -108,7 +108,7 @@ fn run_ledger(
     larkspur_ledger::create_directories(&dirs, &key.public()).unwrap();
     let service = Service::open(larkspur_ledger::Config {
         committee: committee.clone(),
-        key,
+        key: key.into(),
         dirs,
         round_length: Duration::from_millis(200),
         signing_delay: Duration::ZERO,

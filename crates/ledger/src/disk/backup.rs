@@ -32,7 +32,7 @@ pub(crate) fn mend_backup(
 ) -> Result<(), DiskError> {
     let committee = known.pinned();
     let key = committee.file().ledger.key().ok_or(DiskError::NotTheLedger)?;
-    let ledger = validity::check(dirs, &key)?;
+    let ledger = validity::check(dirs, key)?;
     let stores = find_stores(dirs, committee)?;
     let points = [commit_point(&stores[0], ledger)?, commit_point(&stores[1], ledger)?];
     let open = |kind| Mirror::open(dirs, Label { ledger, kind }).map(Arc::new);

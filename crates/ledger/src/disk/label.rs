@@ -6,7 +6,7 @@ use std::{
     path::Path,
 };
 
-use larkspur_proof::{PublicKey, codec_of_fields};
+use larkspur_proof::{LedgerKey, codec_of_fields};
 
 use super::{At, Directories, DiskError, mirror, mixed_pair};
 
@@ -27,14 +27,14 @@ codec_of_fields!(LedgerId { bytes });
 impl LedgerId {
     const KEY_BYTES: usize = 8;
 
-    pub(super) fn new(key: &PublicKey) -> Self {
+    pub(super) fn new(key: &LedgerKey) -> Self {
         let mut bytes: [u8; 16] = rand::random();
-        bytes[..Self::KEY_BYTES].copy_from_slice(&key.0[..Self::KEY_BYTES]);
+        bytes[..Self::KEY_BYTES].copy_from_slice(&key.name().0[..Self::KEY_BYTES]);
         Self { bytes }
     }
 
-    fn is_of(self, key: &PublicKey) -> bool {
-        self.bytes.starts_with(&key.0[..Self::KEY_BYTES])
+    fn is_of(self, key: &LedgerKey) -> bool {
+        self.bytes.starts_with(&key.name().0[..Self::KEY_BYTES])
     }
 }
 
@@ -74,7 +74,7 @@ impl Label {
 
 /// The ledger that the files belong to, or `None` if none has an intact label with `key`. It fails
 /// if they disagree. Unless each directory has an id of its own, it then names a file of the minority.
-pub(super) fn identify(dirs: &Directories, key: &PublicKey) -> Result<Option<LedgerId>, DiskError> {
+pub(super) fn identify(dirs: &Directories, key: &LedgerKey) -> Result<Option<LedgerId>, DiskError> {
     let (mut claims, mut ids) = (Vec::new(), [Vec::new(), Vec::new()]);
     for kind in Kind::ALL {
         for (path, ids) in mirror::paths(dirs, kind).into_iter().zip(&mut ids) {

@@ -27,7 +27,7 @@ pub(crate) struct LostHeaders {
 impl LostHeaders {
     pub(crate) fn open(dirs: &Directories, committee: &Committee) -> Result<Self, DiskError> {
         let key = committee.file().ledger.key().ok_or(DiskError::NotTheLedger)?;
-        let ledger = validity::check(dirs, &key)?;
+        let ledger = validity::check(dirs, key)?;
         let _locked = once_unlocked(|| find_stores(dirs, committee))?;
         let headers = Mirror::open(dirs, Label { ledger, kind: Kind::Headers })?;
         let paths = mirror::paths(dirs, Kind::Headers);

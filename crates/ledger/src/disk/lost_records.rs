@@ -8,7 +8,7 @@ use super::{
     Batches, DiskError, Rounds,
     batches::{HEADER_BYTES, HeaderRecord},
     mirror::{FRAME_BYTES, Mirror},
-    rounds::{ROUND_BYTES, RoundRecord},
+    rounds::{ROUND_BYTES, RoundRecord, for_storage},
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -92,7 +92,7 @@ impl LostRecords {
         let mut transactions = entries.transactions().iter();
         let forced_end =
             transactions.try_fold(forced_start, |at, it| repair(&rounds.forced, at, it))?;
-        let record = RoundRecord { round, forced_start, forced_end };
+        let record = RoundRecord { round: for_storage(round), forced_start, forced_end };
         repair(&rounds.rounds, (number.0 - 1) * ROUND_BYTES, &record).map(drop)
     }
 

@@ -72,7 +72,7 @@ impl Side {
         } else {
             self.open.1
         };
-        Ok((last == Round(0) || self.rounds.get(last)? == other.rounds.get(last)?)
+        Ok((last == Round(0) || self.rounds.header(last)? == other.rounds.header(last)?)
             && end <= own_end
             && self.rounds.transactions(start, end)? == other.rounds.transactions(start, end)?)
     }

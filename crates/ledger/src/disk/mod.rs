@@ -69,7 +69,7 @@ pub(crate) use self::{
     lost_records::{LostRecord, LostRecords},
     pairing::identity,
     rewind::rewind,
-    rounds::Rounds,
+    rounds::{Rounds, for_storage},
     skipping::Skipping,
     unplaced::{Committed, Unplaced},
     validity::create_old_copy,

@@ -3,7 +3,7 @@
 
 use std::{ops::Range, path::PathBuf, sync::Arc, thread, time::Duration};
 
-use larkspur_proof::{Committee, Height, Round, codec::Codec};
+use larkspur_proof::{Committee, FinalRound, Height, Round, codec::Codec};
 use larkspur_store::OpenError;
 
 use super::{
@@ -37,7 +37,7 @@ impl Disk {
         origin: Origin,
     ) -> Result<(Self, LedgerState), DiskError> {
         let key = committee.file().ledger.key().ok_or(DiskError::NotTheLedger)?;
-        let ledger = validity::check(dirs, &key)?;
+        let ledger = validity::check(dirs, key)?;
         let stores = find_stores(dirs, committee)?;
         let points = [commit_point(&stores[0], ledger)?, commit_point(&stores[1], ledger)?];
         let open = |kind| Mirror::open(dirs, Label { ledger, kind }).map(Arc::new);
@@ -61,7 +61,9 @@ impl Disk {
         let last_committed = committed_rounds.saturating_sub(ROUND_BYTES);
         let round = Round(rounds.rounds.find_end(last_committed, committed_rounds)? / ROUND_BYTES);
         let last = (round > Round(0)).then(|| rounds.record(round)).transpose()?;
-        last.iter().try_for_each(|last| last.round.verify(committee))?;
+        let mut signed =
+            last.iter().filter(|last| last.round.signature != FinalRound::NO_SIGNATURE);
+        signed.try_for_each(|last| last.round.verify(committee))?;
         for point in points.iter().flatten().filter(|point| point.round < round) {
             check_receipts_kept(dirs, &rounds, point)?;
         }

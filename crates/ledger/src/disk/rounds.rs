@@ -2,17 +2,19 @@
 //!
 //! `forced` holds the transactions in the order of their slots, one in each record, so that offsets
 //! do not depend on when the ledger synced. `rounds` holds one record of fixed
-//! size for each final round, so that any round is found without an index in memory.
+//! size for each final round, so that any round is found without an index in memory. A long signature
+//! does not fit there, so a ledger whose key has been replaced signs each round again as it reads it (H6).
 
 use std::{
     collections::BTreeMap,
     hash::{BuildHasher, RandomState},
-    sync::{Arc, Mutex},
+    sync::{Arc, Mutex, OnceLock},
     time::Duration,
 };
 
 use larkspur_proof::{
-    Entries, FinalRound, ForcedProof, Inbox, Parameters, Round, Transaction, TxId,
+    Entries, FinalRound, ForcedProof, Inbox, LedgerSecret, Parameters, Round, RoundHeader,
+    Transaction, TxId,
     codec::{Codec, length},
     codec_of_fields,
     merkle::Tree,
@@ -30,6 +32,8 @@ pub(super) const ROUND_BYTES: u64 = FRAME_BYTES + 216 + 64 + 16;
 const FINGERPRINTED_ROUNDS: usize = 1_024;
 /// The most rounds whose [`Slots`] are kept, at 1.6 MiB for a full one. The oldest goes first.
 const PROVEN_ROUNDS: usize = 32;
+/// The most rounds whose signatures are kept. Most readers want one of the newest.
+const SIGNED_ROUNDS: usize = 32;
 const NO_PANIC: &str = "nothing panics while the lock is held";
 
 pub(super) struct RoundRecord {
@@ -40,6 +44,11 @@ pub(super) struct RoundRecord {
 }
 
 codec_of_fields!(RoundRecord { round, forced_start, forced_end });
+
+/// The round as the ledger's files hold it, which is without a signature if that is long.
+pub(crate) fn for_storage(round: FinalRound) -> FinalRound {
+    if round.signature.is_long() { round.header.unsigned() } else { round }
+}
 
 /// What the proofs of a round's slots are made from. Each sender in a full round asks for one.
 #[derive(Debug)]
@@ -59,6 +68,9 @@ pub(crate) struct Rounds {
     fingerprints: Mutex<BTreeMap<Round, Vec<u32>>>,
     hasher: RandomState,
     proven: Mutex<BTreeMap<Round, Arc<Slots>>>,
+    /// Without it, rounds are returned as they are stored.
+    key: OnceLock<LedgerSecret>,
+    signed: Mutex<BTreeMap<Round, FinalRound>>,
 }
 
 impl Rounds {
@@ -84,24 +96,54 @@ impl Rounds {
             fingerprints: Mutex::default(),
             hasher: RandomState::new(),
             proven: Mutex::default(),
+            key: OnceLock::new(),
+            signed: Mutex::default(),
         }
     }
 
+    /// From now on, every round that it returns is signed by `key`.
+    pub(crate) fn sign_with(&self, key: LedgerSecret) {
+        self.key.get_or_init(|| key);
+    }
+
+    /// A round that the ledger has closed, with the signature of its present key.
+    pub(crate) fn signed(&self, round: FinalRound) -> FinalRound {
+        let round = for_storage(round);
+        let is_due =
+            |key: &&LedgerSecret| key.signs_long() || round.signature == FinalRound::NO_SIGNATURE;
+        let Some(key) = self.key.get().filter(is_due) else { return round };
+        let kept = || self.signed.lock().expect(NO_PANIC);
+        if let Some(known) = kept().get(&round.header.round).filter(|it| it.header == round.header)
+        {
+            return known.clone();
+        }
+        let (round, mut kept) = (round.header.sign(key), kept());
+        kept.insert(round.header.round, round.clone());
+        if kept.len() > SIGNED_ROUNDS {
+            kept.pop_first();
+        }
+        round
+    }
+
     pub(crate) fn get(&self, round: Round) -> Result<FinalRound, DiskError> {
-        Ok(self.record(round)?.round)
+        Ok(self.signed(self.record(round)?.round))
+    }
+
+    pub(crate) fn header(&self, round: Round) -> Result<RoundHeader, DiskError> {
+        Ok(self.record(round)?.round.header)
     }
 
     pub(crate) fn inbox(&self, round: Round) -> Result<Inbox, DiskError> {
         let RoundRecord { round, forced_start, forced_end } = self.record(round)?;
         let entries = Entries::new(self.transactions(forced_start, forced_end)?, Vec::new());
-        Ok(Inbox { round, entries: Arc::new(entries) })
+        Ok(Inbox { round: self.signed(round), entries: Arc::new(entries) })
     }
 
     /// How many transactions were forced in the rounds after `after`, up to `last`. It is only
     /// reported, so a round that cannot be read counts as empty.
     pub(crate) fn count_forced(&self, after: Round, last: Round) -> u64 {
-        let rounds = (after.0 + 1..=last.0).filter_map(|round| self.get(Round(round)).ok());
-        rounds.map(|round| u64::from(round.header.forced)).sum()
+        let rounds = (after.0 + 1..=last.0).filter_map(|round| self.header(Round(round)).ok());
+        rounds.map(|round| u64::from(round.forced)).sum()
     }
 
     /// The proof of a slot, unless the round has fewer.
@@ -174,7 +216,7 @@ impl Rounds {
 
     /// The first round that closed at or after `time_ms`, or else `last`.
     pub(crate) fn first_closed_from(&self, time_ms: u64, last: Round) -> Result<Round, DiskError> {
-        let is_late = |round| Ok(self.get(Round(round))?.header.closed_ms >= time_ms);
+        let is_late = |round| Ok(self.header(Round(round))?.closed_ms >= time_ms);
         // It searches back from the last, so that damage to an old round stops no start.
         let mut span = 1;
         while span < last.0 && is_late(last.0 - span)? {
@@ -202,7 +244,8 @@ impl Rounds {
     /// Appends and syncs the round that has all the forced transactions from `forced_start` on.
     pub(super) fn close(&self, round: FinalRound, forced_start: u64) -> Result<(), DiskError> {
         let end = round.header.round.0 * ROUND_BYTES;
-        let record = RoundRecord { round, forced_start, forced_end: self.forced.end() };
+        let record =
+            RoundRecord { round: for_storage(round), forced_start, forced_end: self.forced.end() };
         self.rounds.append(&[record])?;
         assert_eq!(self.rounds.end(), end, "rounds are consecutive, and of one size");
         Ok(())

@@ -79,7 +79,7 @@ pub(super) fn save(
         Vec::from_iter((after.0 + 1..=newest.0).filter_map(|it| rounds.get(Round(it)).ok()));
     later.extend(kept.iter().flat_map(|it| it.rounds.clone()));
     later.sort_by_key(|it| it.header.round);
-    later.dedup();
+    later.dedup_by(|one, other| one.header == other.header);
     let committed = kept.as_ref().map_or(committed, |it| it.committed.max(committed));
     let found = Unplaced { after, end, transactions, rounds: Vec::new(), committed };
     let longer = kept.filter(|it| it.end >= end).unwrap_or(found);

@@ -7,7 +7,7 @@ use std::{
     path::Path,
 };
 
-use larkspur_proof::PublicKey;
+use larkspur_proof::{LedgerKey, PublicKey};
 use larkspur_store::DirectoryRole;
 
 use super::{
@@ -32,12 +32,12 @@ pub fn create_directories(dirs: &Directories, key: &PublicKey) -> Result<(), Dis
             return Err(DiskError::Io(dir.into(), io::ErrorKind::DirectoryNotEmpty.into()));
         }
     }
-    create_files(dirs, key)
+    create_files(dirs, &(*key).into())
 }
 
 /// Restoring (G29): if both directories are missing or empty, makes them the oldest possible copy.
 /// They are marked as such before any label is written, so that no start can sign from them.
-pub(crate) fn create_old_copy(dirs: &Directories, key: &PublicKey) -> Result<(), DiskError> {
+pub(crate) fn create_old_copy(dirs: &Directories, key: &LedgerKey) -> Result<(), DiskError> {
     dirs.create()?;
     for dir in dirs.both() {
         // An interrupted call may have left these.
@@ -64,7 +64,7 @@ fn has_only(dir: &Path, is_allowed: impl Fn(&str) -> bool) -> Result<bool, DiskE
     Ok(fs::read_dir(dir).at(dir)?.all(fits))
 }
 
-fn create_files(dirs: &Directories, key: &PublicKey) -> Result<(), DiskError> {
+fn create_files(dirs: &Directories, key: &LedgerKey) -> Result<(), DiskError> {
     dirs.both().into_iter().try_for_each(|dir| fs::create_dir_all(dir.join(STORE)).at(dir))?;
     let ledger = LedgerId::new(key);
     for kind in Kind::ALL {
@@ -74,7 +74,7 @@ fn create_files(dirs: &Directories, key: &PublicKey) -> Result<(), DiskError> {
 }
 
 /// The directories' id, if `key` may sign from them. It changes nothing.
-pub(super) fn check(dirs: &Directories, key: &PublicKey) -> Result<LedgerId, DiskError> {
+pub(super) fn check(dirs: &Directories, key: &LedgerKey) -> Result<LedgerId, DiskError> {
     for dir in dirs.both() {
         if dir.join(OLD_FORMAT).exists() {
             return Err(DiskError::OldFormat(dir.into()));

@@ -38,7 +38,7 @@ use larkspur_api::{
     server::{self, Connection, Tls},
 };
 use larkspur_archive::Archives;
-use larkspur_proof::{Committee, Committees, Height, Inbox, Round, SecretKey};
+use larkspur_proof::{Committee, Committees, Height, Inbox, LedgerSecret, Round};
 use tokio::{
     net::TcpListener,
     sync::{Semaphore, mpsc, oneshot, watch},
@@ -76,8 +76,8 @@ const LONGEST_CATCH_UP_WAIT: Duration = Duration::from_secs(20);
 pub struct Config {
     /// The network's first committee. The ledger learns the later ones from the batches that it takes.
     pub committee: Arc<Committee>,
-    /// The secret of the committee file's ledger key.
-    pub key: SecretKey,
+    /// The secret of the committee file's ledger key, or of one that has succeeded it.
+    pub key: LedgerSecret,
     /// Its directories, which [`crate::create_directories`] made.
     pub dirs: Directories,
     /// How long a round lasts.
@@ -97,8 +97,13 @@ pub struct Config {
 #[derive(Debug, thiserror::Error)]
 pub enum ServiceError {
     /// Nothing that it signed would verify.
-    #[error("the key is not the one that the committee file names for the ledger")]
+    #[error(
+        "the key is not the one that the committee file names for the ledger, nor a successor of it"
+    )]
     WrongKey,
+    /// The committee of its newest batch would refuse what it signs (H7).
+    #[error("the committee of epoch {0} does not accept this key: {1}")]
+    KeyNotAccepted(u64, larkspur_proof::Error),
     /// Time is kept in milliseconds.
     #[error("a round must last from a millisecond to a day")]
     RoundLength,
@@ -141,7 +146,11 @@ pub struct Service {
 impl Service {
     /// Opens the directories, and restores either from the other. It blocks.
     pub fn open(config: Config) -> Result<Self, ServiceError> {
-        Self::open_from(config, Origin::LastRun)
+        let service = Self::open_from(config, Origin::LastRun)?;
+        let (key, committee) = (&service.ledger.key, service.ledger.committee());
+        key.check_accepted_by(&committee)
+            .map_err(|why| ServiceError::KeyNotAccepted(committee.epoch(), why))?;
+        Ok(service)
     }
 
     fn open_from(config: Config, origin: Origin) -> Result<Self, ServiceError> {
@@ -155,7 +164,7 @@ impl Service {
             min_free_disk_bytes,
             tls,
         } = config;
-        if Some(key.public()) != committee.file().ledger.key() {
+        if !key.descends_from(&committee) {
             return Err(ServiceError::WrongKey);
         }
         if !(1..=86_400_000).contains(&round_length.as_millis()) {
@@ -163,6 +172,7 @@ impl Service {
         }
         let (disk, state) = Disk::open(&dirs, &committee, origin)?;
         let (batches, rounds) = (disk.batches.reader().clone(), disk.rounds().clone());
+        rounds.sign_with(key.clone());
         let committee = state.committees().newest().clone();
         let on_schedule_ms = rounds.last_on_schedule_ms(committee.parameters(), round_length)?;
         let witnesses = Witnesses::new(&committee, round_length, signing_delay);
@@ -295,7 +305,7 @@ impl Service {
 /// What all handlers share.
 struct Ledger {
     committees: watch::Receiver<Arc<Committees>>,
-    key: SecretKey,
+    key: LedgerSecret,
     round_length: Duration,
     witnesses: Witnesses,
     member_clocks: Arc<MemberClocks>,

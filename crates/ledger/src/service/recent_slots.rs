@@ -6,7 +6,7 @@ use std::{
 };
 
 use larkspur_proof::{
-    Digest, Inbox, NetworkId, Position, Round, RoundHeader, SecretKey, Transaction, TxId,
+    Digest, Inbox, LedgerSigner, NetworkId, Position, Round, RoundHeader, Transaction, TxId,
 };
 
 use crate::excerpt::{Excerpt, SignedSlots, chain};
@@ -85,7 +85,7 @@ impl RecentSlots {
         &self,
         (from, end): (Position, Position),
         network: NetworkId,
-        key: &SecretKey,
+        key: &impl LedgerSigner,
     ) -> Vec<SignedSlots> {
         let (mut found, mut bytes) = (Vec::new(), 0);
         for slots in self.lock().iter().filter(|slots| slots.round >= from.round) {

@@ -46,9 +46,10 @@ impl Service {
         copies: Option<NonZero<usize>>,
         retention_seconds: u64,
     ) -> Result<Restored, ServiceError> {
-        if config.committee.file().ledger.key() != Some(config.key.public()) {
-            return Err(ServiceError::WrongKey);
-        }
+        let first_key = config.committee.file().ledger.key().cloned();
+        let first_key = first_key
+            .filter(|_| config.key.descends_from(&config.committee))
+            .ok_or(ServiceError::WrongKey)?;
         let sources = Sources::of(archives).await?;
         let mut known = saved_committees(&config.dirs, &config.committee);
         let has_archives = !archives.is_empty();
@@ -58,7 +59,7 @@ impl Service {
         let (backup, archived) = (config.clone(), sources.round);
         let prepare = move || {
             if has_archives {
-                create_old_copy(&backup.dirs, &backup.key.public())?;
+                create_old_copy(&backup.dirs, &first_key)?;
             }
             mend_backup(&backup.dirs, &known, archived)
         };

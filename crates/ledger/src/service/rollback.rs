@@ -12,7 +12,7 @@ use axum::{
 };
 use base64::{Engine, prelude::BASE64_STANDARD};
 use larkspur_api::{Code, Refusal, server::Connection, v1};
-use larkspur_proof::{FinalRound, ForcedReceipt, Round, RoundHeader, codec::Codec};
+use larkspur_proof::{Error, FinalRound, ForcedReceipt, Round, RoundHeader, codec::Codec};
 
 use super::{
     Ledger,
@@ -56,6 +56,15 @@ fn shown<T: Codec>(headers: &HeaderMap, name: &str) -> Result<Option<T>, Refusal
     Ok(Some(T::from_bytes(BASE64_STANDARD.decode(value).map_err(malformed)?)?))
 }
 
+/// Whether a signature is too late for its retired key. That may have leaked, so it must neither stop
+/// the ledger nor begin a catch-up. But an honest witness may hold one, so its call is answered (H7).
+pub(super) fn is_retired(verified: Result<(), Error>) -> Result<bool, Refusal> {
+    match verified {
+        Err(Error::RetiredKey) => Ok(true),
+        verified => Ok(verified.map(|()| false)?),
+    }
+}
+
 impl Ledger {
     async fn check_headers(
         self: &Arc<Self>,
@@ -86,9 +95,11 @@ impl Ledger {
         let (number, seen) =
             (shown.header.round, Seen { round: Some(shown.clone()), ..Seen::default() });
         let judge = move |ledger: &Self| {
-            shown.verify(&ledger.committee())?;
+            if is_retired(shown.verify(&ledger.committee()))? {
+                return Ok(Some(Shown::Disowned));
+            }
             let tip = ledger.tip.borrow().clone();
-            if tip.is_final(number) && ledger.rounds.get(number)?.header == shown.header {
+            if tip.is_final(number) && ledger.rounds.header(number)? == shown.header {
                 return Ok(Some(Shown::Known));
             }
             Ok(ledger.is_abandoned(&tip, &shown.header)?.then_some(Shown::Disowned))
@@ -107,8 +118,11 @@ impl Ledger {
         shown: ForcedReceipt,
     ) -> Result<Shown, Refusal> {
         let (id, seen) = (shown.id, Seen { receipt: Some(shown.clone()), ..Seen::default() });
-        let verify = move |ledger: &Self| Ok(shown.verify(&ledger.committee())?);
-        let slot = self.blocking(connection, verify).await?;
+        let (slot, key_number) = (shown.position, shown.signature.key_number());
+        let verify = move |ledger: &Self| is_retired(shown.verify(&ledger.committee()).map(drop));
+        if self.blocking(connection, verify).await? {
+            return Ok(Shown::Disowned);
+        }
         let judge_by_rounds = move |ledger: &Self| {
             let tip = ledger.tip.borrow().clone();
             if tip.is_final(slot.round) {
@@ -118,7 +132,10 @@ impl Ledger {
                     return Ok(Some(Shown::Known));
                 }
             }
-            Ok(ledger.is_decided(&tip, slot.round).then_some(Shown::Disowned))
+            // A retired key's receipt may be for a round that is not decided yet (H5).
+            let is_by_retired_key = key_number < ledger.committee().file().ledger_key_number();
+            Ok((is_by_retired_key || ledger.is_decided(&tip, slot.round))
+                .then_some(Shown::Disowned))
         };
         let judge = || async move {
             // The slot first: if the writer has forgotten it, the tip that is read next has its round.
@@ -144,8 +161,9 @@ impl Ledger {
         draft: Draft,
     ) -> Result<(), Refusal> {
         let check = |ledger: &Self| {
-            draft.verify(&ledger.committee())?;
-            Ok((!ledger.witnesses.is_own(&draft) && ledger.may_lead_to(&draft)?).then_some(draft))
+            let is_earlier =
+                !is_retired(draft.verify(&ledger.committee()))? && !ledger.witnesses.is_own(&draft);
+            Ok((is_earlier && ledger.may_lead_to(&draft)?).then_some(draft))
         };
         if let Some(draft) = self.blocking(connection, check).await? {
             self.ask(|to| Command::Drafted(holder, Box::new(draft), to)).await?;
@@ -159,7 +177,7 @@ impl Ledger {
         let tip = self.tip.borrow().clone();
         // Each header names the one before, so the last that can be compared decides.
         let agrees = match draft.rounds.iter().rfind(|it| it.round <= tip.round().next()) {
-            Some(it) if tip.is_final(it.round) => self.rounds.get(it.round)?.header == *it,
+            Some(it) if tip.is_final(it.round) => self.rounds.header(it.round)? == *it,
             Some(it) => tip.final_round.as_ref().is_none_or(|own| own.header.digest() == it.parent),
             None => true,
         };
@@ -247,7 +265,7 @@ impl Ledger {
         if self.is_decided(tip, later.round) || !tip.is_final(number) {
             return Ok(self.is_decided(tip, later.round));
         }
-        let absorbed = self.rounds.get(number)?.header;
+        let absorbed = self.rounds.header(number)?;
         Ok(later.closed_ms <= absorbed.closed_ms
             || later.settled_height < absorbed.settled_height
             || (later.round == number.next() && later.parent != absorbed.digest()))

@@ -28,7 +28,7 @@ use super::{
     clock::Reading,
     writer::{Command, PassedDrafts, Tip},
 };
-use crate::disk::DiskError;
+use crate::disk::{DiskError, for_storage};
 
 const PERIOD: Duration = Duration::from_millis(100);
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
@@ -153,7 +153,8 @@ impl Ledger {
         let closed = file.round(Round(written.round.min(end.round).0.saturating_sub(1)));
         let open = file.round(written.round).filter(|_| written.round < end.round);
         let own_id = Some(end).filter(|&it| it <= written).and_then(|it| self.id_before(it));
-        closed.is_some_and(|it| self.rounds.get(it.header.round).is_ok_and(|own| own != it))
+        closed
+            .is_some_and(|it| self.rounds.header(it.header.round).is_ok_and(|own| own != it.header))
             || open.is_some_and(|it| {
                 // In a torn copy, the slots of later rounds follow.
                 let own = open_slots.get(..it.header.forced as usize);
@@ -232,7 +233,7 @@ impl Ledger {
         if note.released.round > noted.round {
             // Without a round, as on a full disk, an old copy still knows that it lacks it.
             for round in kept_of(noted.round..note.released.round) {
-                _ = self.rounds.get(round).map(|it| file.write_round(&it));
+                _ = self.rounds.get(round).map(|it| file.write_round(&for_storage(it)));
             }
             file.sync()?;
         }

@@ -150,9 +150,11 @@ impl Ledger {
     /// The rounds before `released`, and the slots before `end`.
     fn excerpt(&self, wanted: Wanted, released: Position, end: Position) -> Excerpt {
         let oldest = released.round.0.saturating_sub(Excerpt::KEPT_ROUNDS).max(1);
-        let rounds = (wanted.round.0.max(oldest)..released.round.0).take(Excerpt::MAX_ROUNDS);
+        let rounds = wanted.round.0.max(oldest)..released.round.0;
         // A damaged round must not keep a member from being a witness.
-        let rounds = rounds.filter_map(|round| self.rounds.get(Round(round)).ok()).collect();
+        let rounds = Excerpt::first_rounds(
+            rounds.take(Excerpt::MAX_ROUNDS).filter_map(|round| self.rounds.get(Round(round)).ok()),
+        );
         let (network, mut slots) = (self.committee().network(), Vec::<SignedSlots>::new());
         for _ in 0..RUNS_IN_AN_ANSWER {
             let Some(from) = slots.last().map(SignedSlots::end).or(wanted.slot) else { break };
@@ -162,7 +164,7 @@ impl Ledger {
     }
 
     fn draft(&self, released: Position, end: Position, rank: u64) -> Result<Draft, Refusal> {
-        let header = |round| Ok::<_, Refusal>(self.rounds.get(Round(round))?.header);
+        let header = |round| self.rounds.header(Round(round));
         let rounds = (released.round.0..end.round.0).map(header).collect::<Result<_, _>>()?;
         let digest = self.chain_before(end)?.ok_or(Code::Internal)?;
         let (network, started_ns) = (self.committee().network(), self.witnesses.started_ns());

@@ -373,8 +373,8 @@ impl Ledger {
             // A slot is of no use to an old copy without its transaction (G22e).
             let synced = self.slots.backed_up(call.wanted.and_then(|it| it.slot), reach);
             if let Some(number) = call.start_number.as_ref().filter(|it| self.release.is_rival(it))
+                && !super::rollback::is_retired(number.verify(&committee))?
             {
-                number.verify(&committee)?;
                 self.release.outbid(number);
             }
             self.release.hear(epoch, member, synced, call);

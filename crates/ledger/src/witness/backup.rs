@@ -154,7 +154,7 @@ impl Backup {
     /// What it has of that which an old copy of the ledger wants next (G22f).
     pub(super) fn excerpt(&self, wanted: Wanted) -> Excerpt {
         let rounds = (wanted.round.0..=u64::MAX).map_while(|it| self.rounds.get(&Round(it)));
-        let rounds = rounds.take(Excerpt::MAX_ROUNDS).cloned().collect();
+        let rounds = Excerpt::first_rounds(rounds.cloned());
         let (mut slots, mut bytes, mut next) = (Vec::new(), 0, wanted.slot);
         while let Some(holding) = next.and_then(|slot| self.holding(slot))
             && bytes < Excerpt::SLOT_BYTES
@@ -185,7 +185,10 @@ impl Backup {
     /// If it fails, this member is as good as one that has lost the file, which is no reason to stop it.
     fn save(&mut self, record: &[u8]) {
         let Some(path) = &self.path else { return };
-        let kept_bytes = self.slot_bytes + self.rounds.len() * size_of::<FinalRound>();
+        let extra_bytes =
+            self.rounds.values().next_back().map_or(0, |it| it.signature.extra_bytes());
+        let kept_bytes =
+            self.slot_bytes + self.rounds.len() * (size_of::<FinalRound>() + extra_bytes);
         let may_grow = |file: &AppendFile| {
             file.bytes() < 2 * kept_bytes + SPARE_BYTES && file.is_in_place().unwrap_or(false)
         };

@@ -1,7 +1,7 @@
 //! The ledger's word that a witness must forget what it has shown (G22c). It is signed, as it erases
 //! what the ledger has signed.
 
-use larkspur_proof::{Committee, Domain, SecretKey, Signature, codec::Codec};
+use larkspur_proof::{Committee, Date, Domain, LedgerSignature, LedgerSigner, codec::Codec};
 
 use super::Seen;
 use crate::draft::Draft;
@@ -16,13 +16,18 @@ pub(crate) struct Disowning<'a> {
 }
 
 impl Disowning<'_> {
-    pub(crate) fn sign(&self, committee: &Committee, ledger: &SecretKey) -> Signature {
-        ledger.sign(DOMAIN, &self.message(committee))
+    pub(crate) fn sign(
+        &self,
+        committee: &Committee,
+        ledger: &impl LedgerSigner,
+    ) -> LedgerSignature {
+        ledger.sign_as_ledger(DOMAIN, &self.message(committee))
     }
 
-    pub(crate) fn is_signed(&self, committee: &Committee, signature: &Signature) -> bool {
-        let key = committee.file().ledger.key();
-        key.is_some_and(|key| key.verify(DOMAIN, &self.message(committee), signature))
+    pub(crate) fn is_signed(&self, committee: &Committee, signature: &LedgerSignature) -> bool {
+        signature
+            .verify(committee, (DOMAIN, &self.message(committee)), Date::NOW, "disowning")
+            .is_ok()
     }
 
     fn message(&self, committee: &Committee) -> Vec<u8> {

@@ -22,8 +22,9 @@ use crate::draft::{Draft, StartNumber};
 const FILE_NAME: &str = "ledger-seen";
 /// Version 1 has no draft and no start number. The zeros that fill its slot say just that, so it is read in the same way.
 const VERSION: u8 = 2;
-/// The file has two slots, which are written in turn, so a torn write spares the one before.
-const SLOT_BYTES: usize = 4096;
+/// The file has two slots, which are written in turn, so a torn write spares the one before. They
+/// are longer than this only once the ledger's signatures need it.
+const LEAST_SLOT_BYTES: usize = 4096;
 const NO_PANIC: &str = "nothing panics while the lock is held";
 
 /// The newest that the ledger has signed. Its files only grow, so a copy of them that lacks anything
@@ -70,12 +71,20 @@ impl Seen {
         self.receipt.as_ref().map_or(open, |receipt| open.max(receipt.position.plus(1)))
     }
 
-    /// The newer round of the two, and the newer receipt.
+    /// The newer round of the two, and the newer receipt. Of two signatures on one, it takes the later
+    /// key's, and otherwise keeps its own.
     pub(crate) fn merge(mut self, other: Self) -> Self {
-        if other.number() > self.number() {
+        let is_signed_later = |(own, other): (&FinalRound, &FinalRound)| {
+            own.header == other.header && own.signature.key_number() < other.signature.key_number()
+        };
+        if other.number() > self.number()
+            || self.round.as_ref().zip(other.round.as_ref()).is_some_and(is_signed_later)
+        {
             self.round = other.round;
         }
-        let (last, receipts) = (self.number(), self.receipt.into_iter().chain(other.receipt));
+        let gist = |it: &ForcedReceipt| (it.id, it.position, it.signature.key_number());
+        let told = other.receipt.filter(|it| self.receipt.as_ref().map(gist) != Some(gist(it)));
+        let (last, receipts) = (self.number(), self.receipt.into_iter().chain(told));
         let open = receipts.filter(|receipt| receipt.position.round > last);
         let receipt = open.max_by_key(|receipt| receipt.position);
         Self { round: self.round, receipt, is_complete: self.is_complete || other.is_complete }
@@ -148,13 +157,19 @@ impl Memory {
         let read = larkspur_store::small_file::read(&path);
         let is_read = !read.as_ref().is_err_and(|it| it.kind() != io::ErrorKind::NotFound);
         let bytes = read.unwrap_or_default();
-        let intact = bytes.chunks(SLOT_BYTES).filter_map(decode_slot);
-        let signed = intact.filter(|(_, kept)| kept.verify(committee).is_ok());
+        let slot_bytes = slot_bytes_for(bytes.len().div_ceil(2));
+        let intact = bytes.chunks(slot_bytes).filter_map(decode_slot);
+        // `committee` is the first, and the ledger may be many keys further.
+        let signed = intact.filter(|(_, kept)| {
+            matches!(kept.verify(committee), Ok(()) | Err(Error::UnknownLedgerKey))
+        });
         let (writes, mut kept) = signed.max_by_key(|&(writes, _)| writes).unwrap_or_default();
         // A slot that is damaged or cut off may have been the newer one.
-        kept.seen.is_complete &= bytes.chunks(SLOT_BYTES).filter_map(decode_slot).count() == 2;
-        let (file, backup) =
-            (Some(SlotFile { path, writes }), Backup::open(dir, is_read.then_some(&kept)));
+        kept.seen.is_complete &= bytes.chunks(slot_bytes).filter_map(decode_slot).count() == 2;
+        let (file, backup) = (
+            Some(SlotFile { path, writes, slot_bytes }),
+            Backup::open(dir, is_read.then_some(&kept)),
+        );
         Self { kept: watch::Sender::new(kept), file: file.into(), backup: backup.into() }
     }
 
@@ -211,6 +226,7 @@ impl Memory {
 struct SlotFile {
     path: PathBuf,
     writes: u64,
+    slot_bytes: usize,
 }
 
 impl SlotFile {
@@ -232,15 +248,20 @@ impl SlotFile {
 
     fn write(&mut self, kept: &Kept) -> io::Result<()> {
         let writes = self.writes + 1;
-        let mut slots = encode_slot(writes, kept);
+        let mut slots = encode_slot(writes, kept, self.slot_bytes);
+        if slots.len() > self.slot_bytes {
+            durable::replace(&self.path, &slots.repeat(2))?;
+            (self.writes, self.slot_bytes) = (writes, slots.len());
+            return Ok(());
+        }
         let file = File::options().write(true).create(true).truncate(false).open(&self.path)?;
-        let is_new = file.metadata()?.len() < 2 * SLOT_BYTES as u64;
+        let is_new = file.metadata()?.len() < 2 * self.slot_bytes as u64;
         // The count starts again, so a slot that could not be read would outrank this one.
         if self.writes == 0 {
             file.set_len(0).and_then(|()| file.sync_all())?;
-            slots.extend(encode_slot(0, &Kept::default()));
+            slots.extend(encode_slot(0, &Kept::default(), self.slot_bytes));
         }
-        file.write_all_at(&slots, self.writes % 2 * SLOT_BYTES as u64)?;
+        file.write_all_at(&slots, self.writes % 2 * self.slot_bytes as u64)?;
         file.sync_data()?;
         if is_new {
             durable::sync_name(&self.path)?;
@@ -250,9 +271,15 @@ impl SlotFile {
     }
 }
 
-fn encode_slot(writes: u64, kept: &Kept) -> Vec<u8> {
+fn slot_bytes_for(bytes: usize) -> usize {
+    bytes.next_power_of_two().max(LEAST_SLOT_BYTES)
+}
+
+/// It is longer than `slot_bytes` if it has to be.
+fn encode_slot(writes: u64, kept: &Kept, slot_bytes: usize) -> Vec<u8> {
     let mut rest = [vec![VERSION], writes.to_bytes(), kept.to_bytes()].concat();
-    rest.resize(SLOT_BYTES - size_of::<u32>(), 0);
+    let slot_bytes = slot_bytes_for(rest.len() + size_of::<u32>()).max(slot_bytes);
+    rest.resize(slot_bytes - size_of::<u32>(), 0);
     [crc32fast::hash(&rest).to_bytes(), rest].concat()
 }
 
@@ -261,4 +288,38 @@ fn decode_slot(slot: &[u8]) -> Option<(u64, Kept)> {
     let is_intact = u32::read(input).ok()? == crc32fast::hash(input);
     let is_known = is_intact && (1..=VERSION).contains(&u8::read(input).ok()?);
     is_known.then(|| u64::read(input).ok().zip(Kept::read(input).ok())).flatten()
+}
+
+#[cfg(test)]
+mod tests {
+    use larkspur_proof::{Digest, LedgerSecret, Scheme, fixtures::Fixture};
+
+    use super::*;
+
+    #[test]
+    fn the_file_grows_for_long_signatures_and_a_torn_write_still_spares_the_one_before() {
+        let (fixture, dir) = (Fixture::new(4), tempfile::tempdir().unwrap());
+        let (committee, path) = (&fixture.committee, dir.path().join(FILE_NAME));
+        let first = LedgerSecret::from(fixture.ledger.clone());
+        let later = first.successor(committee.network(), Scheme::MlDsa65, &[1; 32]).unwrap();
+        let round = |number, key: &LedgerSecret| {
+            fixture.log().round(Round(number), 0, Digest::ZERO, vec![]).round.header.sign(key)
+        };
+        Memory::create(dir.path(), committee);
+        for kept in [round(1, &first), round(2, &later), round(3, &later), round(4, &later)] {
+            Memory::open(dir.path(), committee).keep_round(kept.clone()).unwrap();
+            let seen = Memory::open(dir.path(), committee).seen();
+            assert_eq!((seen.round, seen.is_complete), (Some(kept), true));
+        }
+        let whole = fs::read(&path).unwrap();
+        let mut spared = [100, whole.len() / 2 + 100].map(|at| {
+            let mut torn = whole.clone();
+            torn[at] ^= 1;
+            fs::write(&path, torn).unwrap();
+            let seen = Memory::open(dir.path(), committee).seen();
+            (seen.number(), seen.is_complete)
+        });
+        spared.sort();
+        assert_eq!(spared, [(Round(3), false), (Round(4), false)]);
+    }
 }

@@ -27,7 +27,7 @@ pub(crate) use self::{
 pub use self::{challenge::Challenge, memory::Memory};
 use crate::{
     StandIn,
-    draft::Draft,
+    draft::{Draft, StartNumber},
     excerpt::Excerpt,
     stand_in::{Witnessed, off_thread},
 };
@@ -175,8 +175,7 @@ impl Witness {
                     (Seen { round: kept.seen.round.filter(is_true), ..Seen::default() }, None)
                 }
             };
-            let numbers = kept.start_number.into_iter().chain(start_number);
-            Kept { seen, draft, start_number: numbers.max_by_key(|it| it.number) }
+            Kept { seen, draft, start_number: StartNumber::higher(kept.start_number, start_number) }
         };
         self.update(change).await?;
         Ok(matches && !self.is_rival(posted).await?)
@@ -249,7 +248,7 @@ impl Witness {
         let mut peer = member_client(url).map_err(|_| Code::Unreachable)?;
         let status = peer.status(v1::StatusRequest::default()).await?.into_inner();
         let round = optional::<FinalRound>(status.final_round)?.ok_or(Code::NotFound)?;
-        round.verify(&self.ledger.committee())?;
+        round.verify(&self.ledger.verifier())?;
         let newest = self.newest_header().await.ok_or(Code::NotFound)?;
         let digest = round.header.digest();
         offers.insert(url, digest);

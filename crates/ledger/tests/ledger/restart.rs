@@ -217,6 +217,6 @@ fn it_starts_neither_twice_on_one_directory_nor_with_another_key() {
     let mut ledger = TestLedger::new();
     assert!(matches!(ledger.start(), Err(ServiceError::Disk(DiskError::Open(_)))));
     ledger.stop();
-    ledger.fixture.ledger = ledger.fixture.sender.clone();
+    ledger.key = ledger.fixture.sender.clone().into();
     assert!(matches!(ledger.start(), Err(ServiceError::WrongKey)));
 }

@@ -17,7 +17,11 @@ use crate::{
     support::{Proven::*, *},
 };
 
-async fn show(ledger: &TestLedger, header: &'static str, signed: &impl Codec) -> Result<(), Code> {
+pub async fn show(
+    ledger: &TestLedger,
+    header: &'static str,
+    signed: &impl Codec,
+) -> Result<(), Code> {
     let mut request = tonic::Request::new(v1::LedgerStatusRequest {});
     let shown = BASE64_STANDARD.encode(signed.to_bytes());
     request.metadata_mut().insert(header, shown.parse().unwrap());

@@ -42,6 +42,8 @@ type Serving = JoinHandle<Result<(), ServiceError>>;
 
 pub struct TestLedger {
     pub fixture: Fixture,
+    /// What its next start signs with.
+    pub key: LedgerSecret,
     pub round_length: Duration,
     pub signing_delay: Duration,
     pub waits: Waits,
@@ -73,6 +75,7 @@ impl TestLedger {
         let dirs = Directories::under(dir.path());
         larkspur_ledger::create_directories(&dirs, &fixture.ledger.public()).unwrap();
         let mut ledger = Self {
+            key: fixture.ledger.clone().into(),
             fixture,
             round_length,
             signing_delay: Duration::ZERO,
@@ -94,7 +97,7 @@ impl TestLedger {
     pub fn config(&self) -> Config {
         Config {
             committee: self.fixture.committee.clone(),
-            key: self.fixture.ledger.clone(),
+            key: self.key.clone(),
             dirs: self.dirs.clone(),
             round_length: self.round_length,
             signing_delay: self.signing_delay,

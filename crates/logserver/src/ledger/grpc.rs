@@ -8,7 +8,7 @@ use larkspur_api::{
     server::Connection,
     v1::{self, follow_response, standing::Proof},
 };
-use larkspur_proof::{Round, codec::Codec};
+use larkspur_proof::{CommitteeFile, Round, codec::Codec};
 use tonic::{Request, Response, Result};
 
 use super::{HeaderPaths, Inclusion, Item, SettledLog, Status, heights_to_settle};
@@ -76,6 +76,7 @@ impl From<Status> for v1::LedgerStatus {
             final_round: status.final_round.as_ref().map(encode).unwrap_or_default(),
             settled_ahead: status.settled_ahead,
             round_ms: status.round_ms,
+            committee_file_version: CommitteeFile::VERSION_WITH_SCHEMES.into(),
             ..Self::default()
         }
     }

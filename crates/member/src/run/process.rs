@@ -216,6 +216,7 @@ impl Process<'_> {
             let me = seat.as_ref().map(|seat| seat.me);
             self.status.send_modify(|status| status.enter(known.newest().clone(), me));
             self.gateway.set_lane_limit(Load::lane_limit(known.newest()));
+            self.base.ledger.note_newest(known.newest().clone());
             // Keys that come late may yet give it a seat in the newest.
             let told = (known.all().len() - usize::from(seat.is_none())).max(told_ledger);
             for committee in &known.all()[std::mem::replace(&mut told_ledger, told)..] {

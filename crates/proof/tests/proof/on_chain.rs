@@ -17,7 +17,8 @@ fn nothing_of_the_ledger_verifies_offline_and_a_round_verifies_only_by_its_own_d
 
     assert_eq!(round.verify(committee), Err(Error::NeedsChain));
     assert_eq!(proof.verify(committee), Err(Error::NeedsChain));
-    assert_eq!(ForcedReceipt { id, position, signature }.verify(committee), Err(Error::NeedsChain));
+    let receipt = ForcedReceipt { id, position, signature: signature.clone() };
+    assert_eq!(receipt.verify(committee), Err(Error::NeedsChain));
     let absence = AbsenceProof { round: round.clone(), signature, transaction };
     assert_eq!(absence.verify(committee), Err(Error::NeedsChain));
 
@@ -45,6 +46,6 @@ fn a_successor_keeps_the_chain_the_contract_and_the_length_of_rounds() {
     ] {
         assert!(!may_follow(&first, LedgerId::Contract(other)));
     }
-    assert!(!may_follow(&first, LedgerId::Key(first.ledger.public())));
+    assert!(!may_follow(&first, LedgerId::Key(first.ledger.public().into())));
     assert!(!may_follow(&stand_in, LedgerId::Contract(same)));
 }

@@ -24,6 +24,7 @@ from ._crypto import (
 from ._encoding import U64_MAX, ZERO, Path, Position, Reader, encode_file, encode_optional
 from ._errors import Invalid, require
 from ._signatures import hash_signatures, read_parts
+from ._succession import Date
 from ._transaction import Transaction
 
 MAX_BATCH_BYTES = 16 << 20
@@ -124,6 +125,10 @@ class Header:
     def check_checkpoint_size(self, checkpoint: bytes) -> None:
         limit = _MAX_CLOSING_CHECKPOINT_BYTES if self.closes_epoch else _MAX_CHECKPOINT_BYTES
         require(len(checkpoint) <= limit, "malformed", "the checkpoint is too long")
+
+    @property
+    def date(self) -> Date:
+        return Date(self.first.round, self.height, self.log_time_ms)
 
     def check(self, committee: Committee, *, is_settled: bool = False) -> None:
         """A settled one may be of an earlier epoch: the ledger stays, and no limit falls."""

@@ -39,6 +39,7 @@ from ._members import Members, Options
 from ._newest import Newest
 from ._ordered import OrderedStream
 from ._pages import Page, pages
+from ._reanchor import claim_of, reanchor
 from ._rpc import Response, Server, as_refusal
 from ._search import LogSearch
 from ._submit import Outcome, Submission
@@ -678,13 +679,26 @@ class Client:
             for path in paths:
                 proved = None
                 for number in by_height[heights[done]]:
-                    if (digest := held[number].certified.header.digest) != proved:
+                    header, slot = held[number].certified.header, held[number].slot
+                    if (digest := header.digest) != proved:
                         await self._check_header_path(held[number], final, path)
                         proved = digest
-                    proofs[number] = SettlementProof.join(final, path, held[number])
+                    proofs[number] = SettlementProof.join(final, path, header, slot)
                 done += 1
                 await asyncio.sleep(0)
         return proofs
+
+    async def reanchor(self, old: Sequence[bytes]) -> list[SettlementProof | None]:
+        """A settlement proof under the ledger's present key, for each `.lksp` or `.lkpc` file.
+
+        It is None for one that the ledger does not prove: a forged one, or one that has not settled
+        yet. The old files need not verify against the pinned committee.
+        """
+        claims = [claim_of(each) for each in old]
+        newest = (await self.refresh_committees()).newest
+        return await reanchor(
+            claims, newest, lambda heights: self._header_paths(heights[:_MAX_SETTLE_HEIGHTS])
+        )
 
     async def _check_unsettled(self, held: list[Preconfirmation]) -> None:
         """A false one may be at a height that the settled log never reaches."""

@@ -3,15 +3,38 @@
 import json
 import os
 import re
-from dataclasses import astuple, dataclass, field
-from typing import Any, Self
+from dataclasses import astuple, dataclass, field, replace
+from typing import Any, NamedTuple, Self
 
 from py_arkworks_bls12381 import G2Point
 
 from ._crypto import POP, bls, bls_point, tagged_hash
+from ._encoding import decode
 from ._errors import Invalid, require
+from ._succession import (
+    LEDGER_SCHEMES,
+    SCHEME_CODES,
+    Date,
+    LedgerSignature,
+    Succession,
+    TrustedKey,
+    follow,
+    last_number,
+    may_become,
+)
 
 _MAX_SUCCESSOR_BYTES = 96_000
+# From version 3 on, a file has a key with this prefix, which names the first release that reads it.
+_NEEDS_PREFIX = "needs-larkspur-"
+_KEYS_OF_VERSION_3 = (f"{_NEEDS_PREFIX}0.3", "schemes", "ledger_successions")
+
+
+class Schemes(NamedTuple):
+    """The signature scheme of each kind of key."""
+
+    certifying: str
+    identity: str
+    ledger: str
 
 
 @dataclass(frozen=True)
@@ -67,6 +90,11 @@ class Committee:
     protocol: int | None = None
     """The version of the members' protocol. Only a first epoch's file may leave it out."""
     contract: Contract | None = None
+    schemes: Schemes | None = None
+    """Only a file of version 3 names them."""
+    ledger_successions: tuple[Succession, ...] = field(default=(), repr=False)
+    retired_ledger_keys: tuple[TrustedKey, ...] = field(default=(), repr=False, compare=False)
+    """Oldest first. Only a committee that was learnt from closing proofs has any."""
 
     @classmethod
     def load(cls, path: str | os.PathLike[str]) -> Self:
@@ -80,6 +108,8 @@ class Committee:
         file, protocol = _json(text), None
         if isinstance(file, dict) and "protocol" in file:
             protocol = _integer(file.pop("protocol"), 32)
+        schemes, successions = _take_keys_of_version_3(file)
+        _require(schemes is None or protocol is not None, "a protocol in version 3")
         version, network, epoch, parameters, ledger, members = _fields(
             file, "version network epoch parameters ledger members"
         )
@@ -88,11 +118,15 @@ class Committee:
         fields = (_hex(network, 8), _integer(epoch, 64), _parameters(parameters))
         entries = [_entry(member) for member in members]
 
-        known = "this package reads only version 1 without a protocol, and version 2 with one"
-        require(_integer(version, 8) == (1 if protocol is None else 2), "version", known)
+        expected = 1 if protocol is None else 2 if schemes is None else 3
+        why = f"a file with these keys has version {expected}, and this package reads none above 3"
+        require(_integer(version, 8) == expected, "version", why)
         _require(4 <= len(members) <= 100, "4 to 100 members")
         proven = tuple(_member(*entry) for entry in entries)
-        committee = cls(*fields, ledger_key, ledger_url, proven, protocol, contract)
+        committee = cls(
+            *fields, ledger_key, ledger_url, proven, protocol, contract, schemes, successions
+        )
+        committee._check_keys()
         fits = protocol is not None and committee.parameters.max_payload_bytes <= 65_536
         _require(fits or not contract, "version 2 and payloads of at most 64 KiB, with a contract")
         _check_bounds(committee.parameters)
@@ -101,6 +135,24 @@ class Committee:
         _require(len(identity_keys) == len(certifying_keys) == len(members), "no key twice")
         _require(len({m.name for m in committee.members}) == len(members), "no name twice")
         return committee
+
+    def _check_keys(self) -> None:
+        schemes, successions = self._schemes(), self.ledger_successions
+        why = "no ml-dsa-65 with the Ethereum contract, which verifies only BLS and Ed25519"
+        _require(not self.contract or "ml-dsa-65" not in schemes, why)
+        _require(schemes[:2] == ("bls", "ed25519"), "members' keys in bls and ed25519")
+        ledger = "contract" if self.ledger_key is None else LEDGER_SCHEMES[len(self.ledger_key)]
+        _require(schemes.ledger == ledger, f"a ledger with the scheme {schemes.ledger}")
+        is_named = not successions or successions[-1].key == self.ledger_key
+        _require(is_named, "the ledger's key in the last succession")
+
+    def _schemes(self) -> Schemes:
+        return self.schemes or Schemes("bls", "ed25519", "contract" if self.contract else "ed25519")
+
+    @property
+    def ledger_key_number(self) -> int:
+        """How often the ledger's key has been replaced."""
+        return last_number(self.ledger_successions)
 
     @property
     def max_faulty(self) -> int:
@@ -120,9 +172,12 @@ class Committee:
         if self.protocol is None:
             entries = [identity + key for identity, key in zip(identities, keys, strict=True)]
             return tagged_hash(b"committee", b"".join([*parts, self._ledger_id(), *entries]))
-        kind = bytes([self.contract is not None])
+        tag, kind = b"committee-details", bytes([self.contract is not None])
+        if self.schemes:
+            codes = bytes(SCHEME_CODES[scheme] for scheme in self.schemes)
+            tag, kind = b"committee-details/v2", codes + self.ledger_key_number.to_bytes(4)
         details = [self.protocol.to_bytes(4), kind, self._ledger_id(), *identities]
-        parts += [tagged_hash(b"committee-details", b"".join(details)), *keys]
+        parts += [tagged_hash(tag, b"".join(details)), *keys]
         return tagged_hash(b"committee/v3", b"".join(parts))
 
     def _ledger_id(self) -> bytes:
@@ -138,16 +193,42 @@ class Committee:
             raise Invalid("needs_chain", why)
         return self.ledger_key
 
+    def require_ledger_signed(self, message: bytes, signature: bytes, date: Date) -> None:
+        present = TrustedKey(self.ledger_key_number, self.require_ledger_key())
+        known = (*self.retired_ledger_keys, present)
+        decode(signature, LedgerSignature.read).verify(self.network, known, message, date)
+
     def successor(self, file: bytes) -> Self:
         """Checks the next epoch's file, and that it may take over from this committee."""
         _require(len(file) <= _MAX_SUCCESSOR_BYTES, "a successor's file of at most 96,000 bytes")
         new = self.parse(file)
         _require(new.protocol is not None, "a successor that names its protocol")
-        same = (new.network, new._ledger_id()) == (self.network, self._ledger_id())
+        _require(self.schemes is None or new.schemes is not None, "no earlier version")
+        _require(all(map(may_become, self._schemes(), new._schemes())), "no earlier scheme")
+        same = new.network == self.network and self._hands_ledger_to(new)
         _require(same and new.epoch == self.epoch + 1, "the next epoch of this network and ledger")
         limits = zip(astuple(self.parameters), astuple(new.parameters), strict=True)
         _require(all(before <= after for before, after in limits), "no parameter to fall")
         return new
+
+    def _hands_ledger_to(self, new: "Committee") -> bool:
+        """Members cannot appoint a ledger."""
+        number = self.ledger_key_number
+        if new.ledger_key_number <= number:
+            return (new.ledger_key_number, new._ledger_id()) == (number, self._ledger_id())
+        try:
+            key = self.require_ledger_key()
+            return follow(self.network, number, key, new.ledger_successions) == new.ledger_key
+        except Invalid:
+            return False
+
+    def after(self, old: "Committee", closing: Date) -> Self:
+        """This successor of `old`, for one who has verified the closing header of that date."""
+        retired = old.retired_ledger_keys
+        if self.ledger_key_number > old.ledger_key_number:
+            last = closing._replace(expiry_ms=closing.time_ms + old.parameters.max_lifetime_ms)
+            retired += (TrustedKey(old.ledger_key_number, old.require_ledger_key(), last),)
+        return replace(self, retired_ledger_keys=retired)
 
     def require_network(self, network: bytes) -> None:
         require(network == self.network, "wrong_network", "it was made for another network")
@@ -158,10 +239,34 @@ def _identity(member: Member) -> bytes:
     return len(name).to_bytes(4) + name + member.identity_key
 
 
+def _take_keys_of_version_3(file: Any) -> tuple[Schemes | None, tuple[Succession, ...]]:
+    keys = set(file) if isinstance(file, dict) else set()
+    for key in keys - set(_KEYS_OF_VERSION_3):
+        if key.startswith(_NEEDS_PREFIX):
+            release = key.removeprefix(_NEEDS_PREFIX)
+            raise Invalid("bad_committee", f"it needs Larkspur {release!r} or later")
+    if keys.isdisjoint(_KEYS_OF_VERSION_3):
+        return None, ()
+    needs, named, successions = (file.pop(key, None) for key in _KEYS_OF_VERSION_3)
+    _require(needs is True and isinstance(successions, list), "all the keys of version 3")
+    schemes = Schemes(*map(_string, _fields(named, "certifying identity ledger")))
+    _require(set(schemes) <= set(SCHEME_CODES), "schemes that this package knows")
+    return schemes, tuple(map(_succession, successions))
+
+
+def _succession(value: Any) -> Succession:
+    encoded = _hex(value, len(_string(value)) // 2)
+    try:
+        return decode(encoded, Succession.read)
+    except Invalid as error:
+        raise Invalid("bad_committee", f"a succession is {error}") from None
+
+
 def _ledger(value: Any) -> tuple[bytes | None, Contract | None, str]:
     if not (isinstance(value, dict) and "contract" in value):
         key, url = _fields(value, "key url")
-        return _hex(key, 32), None, _string(url)
+        length = len(_string(key)) // 2
+        return _hex(key, length if length in LEDGER_SCHEMES else 32), None, _string(url)
     chain_id, address, seconds, url = _fields(value, "chain_id contract round_seconds url")
     _require(_string(address).startswith("0x"), "an address that begins with 0x")
     _require(_integer(chain_id, 32) > 0 and _integer(seconds, 32) > 0, "numbers above 0")

@@ -133,7 +133,7 @@ class Committees:
         file = proof.certified_file(committee)
         if known and known.header == header:
             return
-        successor = committee.successor(file)
+        successor = committee.successor(file).after(committee, header.date)
         require(successor.fingerprint == header.next, "mismatch", "it names another committee")
         if known:
             self.rivals = (known, proof)

@@ -5,15 +5,38 @@ from typing import Self
 
 from ._chain import Header, Preconfirmation
 from ._committee import Committee
-from ._crypto import EntryProof, entry_leaf, path_of, require_ed25519, root, tagged, tagged_hash
+from ._crypto import EntryProof, entry_leaf, path_of, root, tagged, tagged_hash
 from ._encoding import Path, Position, Reader, encode_file, encode_path
+from ._epochs import Committees
 from ._errors import require
 from ._signatures import hash_signatures
+from ._succession import Date, is_long, take_signature
 from ._transaction import Transaction
 
 _MAX_INBOX_BYTES = 6 << 20
+# Each is one higher with a long signature.
+_VERSIONS = {b"LKFR": 1, b"LKFP": 2, b"LKSP": 2, b"LKAP": 2}
 NO_SIGNATURE = bytes(64)
 """What a contract's rounds have in the place of a signature."""
+
+
+def _read_version(reader: Reader, letters: bytes) -> int:
+    require(reader.take(4) == letters, "malformed", f"it does not begin {letters.decode()}")
+    version, least = reader.u8(), _VERSIONS[letters]
+    require(version in (least, least + 1), "version", f"version {version} needs a later release")
+    return version
+
+
+def _version(letters: bytes, *signatures: bytes) -> int:
+    return _VERSIONS[letters] + any(map(is_long, signatures))
+
+
+def _check_version(found: int, letters: bytes, *signatures: bytes) -> None:
+    require(found == _version(letters, *signatures), "version", "its signatures have another")
+
+
+def _date_of(id: bytes) -> Date:
+    return Date(expiry_ms=int.from_bytes(id[:8]))
 
 
 @dataclass(frozen=True, slots=True)
@@ -53,18 +76,26 @@ class FinalRound:
             settled_digest=reader.digest(),
             settled_log_time_ms=reader.u64(),
             digest=tagged_hash(b"round", reader.since(start)),
-            signature=reader.take(64),
+            signature=take_signature(reader),
             encoded=reader.since(start),
         )
 
-    def verify(self, committee: Committee, round_digest: bytes | None = None) -> None:
+    @property
+    def date(self) -> Date:
+        time_ms = max(self.closed_ms, self.settled_log_time_ms)
+        return Date(max(self.round, self.settled_head.round), self.settled_height, time_ms)
+
+    def verify(
+        self, committee: Committee, round_digest: bytes | None = None, date: Date | None = None
+    ) -> None:
+        """`date` is that of whatever the round is to prove."""
         committee.require_network(self.network)
         if committee.contract and round_digest is not None:
             require(self.signature == NO_SIGNATURE, "malformed", "a contract signs no round")
             require(self.digest == round_digest, "not_on_chain", "the contract has another round")
             return
-        message = tagged(b"round", self.digest)
-        require_ed25519(committee.require_ledger_key(), message, self.signature, "ledger")
+        date = self.date.also(date or Date())
+        committee.require_ledger_signed(tagged(b"round", self.digest), self.signature, date)
 
     def decides(self, transaction: Transaction) -> bool:
         """Whether the transaction is dead if it is neither settled nor forced as of this round."""
@@ -113,7 +144,9 @@ class Inbox:
     def proof(self, entry: int) -> "ForcedProof":
         path = path_of([entry_leaf(it.id) for it in self.transactions], entry)
         slot = EntryProof(self.transactions[entry].id, entry, path)
-        encoded = encode_file(b"LKFP", 2, self.round.encoded, slot.encode())
+        encoded = encode_file(
+            b"LKFP", _version(b"LKFP", self.round.signature), self.round.encoded, slot.encode()
+        )
         return ForcedProof(self.round, slot, encoded)
 
 
@@ -128,12 +161,16 @@ class ForcedReceipt:
 
     @classmethod
     def read(cls, reader: Reader) -> Self:
-        reader.file(b"LKFR")
-        return cls(reader.id(), reader.position(), reader.take(64), reader.since(0))
+        version = _read_version(reader, b"LKFR")
+        receipt = cls(reader.id(), reader.position(), take_signature(reader), reader.since(0))
+        _check_version(version, b"LKFR", receipt.signature)
+        return receipt
 
     def verify(self, committee: Committee) -> None:
         message = tagged(b"receipt", committee.network + self.id + self.position.encode())
-        require_ed25519(committee.require_ledger_key(), message, self.signature, "ledger")
+        # A receipt is given while the round before is the last.
+        date = _date_of(self.id).also(Date(self.position.round - 1))
+        committee.require_ledger_signed(message, self.signature, date)
 
 
 @dataclass(frozen=True, slots=True)
@@ -146,8 +183,10 @@ class ForcedProof:
 
     @classmethod
     def read(cls, reader: Reader) -> Self:
-        reader.file(b"LKFP", version=2)
-        return cls(FinalRound.read(reader), EntryProof.read(reader), reader.since(0))
+        version = _read_version(reader, b"LKFP")
+        proof = cls(FinalRound.read(reader), EntryProof.read(reader), reader.since(0))
+        _check_version(version, b"LKFP", proof.round.signature)
+        return proof
 
     @property
     def id(self) -> bytes:
@@ -158,7 +197,7 @@ class ForcedProof:
         return Position(self.round.round, self.slot.entry)
 
     def verify(self, committee: Committee, round_digest: bytes | None = None) -> None:
-        self.round.verify(committee, round_digest)
+        self.round.verify(committee, round_digest, _date_of(self.id))
         self.slot.check(self.round.forced, self.round.forced_root)
 
 
@@ -174,17 +213,19 @@ class SettlementProof:
 
     @classmethod
     def read(cls, reader: Reader) -> Self:
-        reader.file(b"LKSP", version=2)
+        version = _read_version(reader, b"LKSP")
         round_, header = FinalRound.read(reader), Header.read(reader)
-        return cls(round_, header, reader.path(), EntryProof.read(reader), reader.since(0))
+        proof = cls(round_, header, reader.path(), EntryProof.read(reader), reader.since(0))
+        _check_version(version, b"LKSP", round_.signature)
+        return proof
 
     @classmethod
-    def join(cls, round_: FinalRound, header_path: Path, held: Preconfirmation) -> Self:
+    def join(cls, round_: FinalRound, header_path: Path, header: Header, slot: EntryProof) -> Self:
         """Checks only the slot. The caller has verified the round, and the header's path to it."""
-        header, slot = held.certified.header, held.slot
         slot.check(header.count, header.entries_root)
         fields = round_.encoded, header.encoded, encode_path(header_path), slot.encode()
-        return cls(round_, header, header_path, slot, encode_file(b"LKSP", 2, *fields))
+        encoded = encode_file(b"LKSP", _version(b"LKSP", round_.signature), *fields)
+        return cls(round_, header, header_path, slot, encoded)
 
     @property
     def id(self) -> bytes:
@@ -194,9 +235,9 @@ class SettlementProof:
     def position(self) -> Position:
         return self.header.position(self.slot.entry)
 
-    def verify(self, committee: Committee, round_digest: bytes | None = None) -> None:
-        self.round.verify(committee, round_digest)
-        self.header.check(committee, is_settled=True)
+    def verify(self, known: Committees, round_digest: bytes | None = None) -> None:
+        self.round.verify(known.newest, round_digest, self.header.date.also(_date_of(self.id)))
+        self.header.check(known.nearest(self.header.epoch), is_settled=True)
         self.header.check_among(
             self.header_path, self.round.settled_height, self.round.settled_root
         )
@@ -214,9 +255,11 @@ class AbsenceProof:
 
     @classmethod
     def read(cls, reader: Reader) -> Self:
-        reader.file(b"LKAP", version=2)
-        round_, signature = FinalRound.read(reader), reader.take(64)
-        return cls(round_, signature, Transaction.read(reader), reader.since(0))
+        version = _read_version(reader, b"LKAP")
+        round_, signature = FinalRound.read(reader), take_signature(reader)
+        transaction = Transaction.read(reader)
+        _check_version(version, b"LKAP", round_.signature, signature)
+        return cls(round_, signature, transaction, reader.since(0))
 
     @property
     def id(self) -> bytes:
@@ -226,7 +269,8 @@ class AbsenceProof:
         self.round.verify(committee)
         self.transaction.verify_signed(committee)
         message = tagged(b"absence", self.round.digest + self.id)
-        require_ed25519(committee.require_ledger_key(), message, self.signature, "ledger")
+        date = self.round.date.also(_date_of(self.id))
+        committee.require_ledger_signed(message, self.signature, date)
         dead = self.round.decides(self.transaction)
         require(dead, "premature", "the transaction may still settle after this round")
 

@@ -190,7 +190,7 @@ class Verifier:
     def settlement_proof(self, data: bytes, round_digest: bytes | None = None) -> SettlementProof:
         """Verifies a `.lksp` file. Compare its `id` with yours."""
         proof = decode(data, SettlementProof.read)
-        proof.verify(self.committees.nearest(proof.header.epoch), round_digest)
+        proof.verify(self.committees, round_digest)
         return proof
 
     def absence_proof(self, data: bytes) -> AbsenceProof:

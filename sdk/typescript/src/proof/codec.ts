@@ -131,10 +131,45 @@ export function decodeFile<T>(letters: string, bytes: Uint8Array, read: (reader:
   });
 }
 
-export function readFileFront(letters: string, reader: Reader): void {
+function readLetters(letters: string, reader: Reader): void {
   const found = String.fromCharCode(...reader.take(4));
   ensure(found === letters, "malformed", `the file does not begin with ${letters}`);
+}
+
+export function readFileFront(letters: string, reader: Reader): void {
+  readLetters(letters, reader);
   reader.version(FILE_VERSIONS[letters]);
+}
+
+/**
+ * The same for a file that the ledger has signed, whose version is one higher if `isLong` says so of
+ * its signatures.
+ */
+export function decodeLedgerFile<T>(
+  letters: string,
+  bytes: Uint8Array,
+  read: (reader: Reader) => T,
+  isLong: (value: T) => boolean,
+): T {
+  return decode(bytes, (reader) => {
+    readLetters(letters, reader);
+    const version = reader.u8();
+    const step = version - (FILE_VERSIONS[letters] ?? VERSION);
+    ensure(step === 0 || step === 1, "version", `version ${version} needs a later release`);
+    const value = read(reader);
+    ensure(step === Number(isLong(value)), "version", "its signatures have another version");
+    return value;
+  });
+}
+
+export function encodeLedgerFile(
+  letters: string,
+  isLong: boolean,
+  ...fields: Uint8Array[]
+): Uint8Array {
+  const file = encodeFile(letters, ...fields);
+  file[4]! += Number(isLong);
+  return file;
 }
 
 export function encodeFile(letters: string, ...fields: Uint8Array[]): Uint8Array {

@@ -1,8 +1,17 @@
 // Section 3, checks 1 and 2: the shape of the committee file.
 
-import type { Hex } from "./codec.js";
+import { hexToBytes } from "@noble/hashes/utils.js";
+
+import { decode, type Hex } from "./codec.js";
 import { ensure, ProofError } from "./error.js";
 import { MAX_U32, MAX_U64 } from "./position.js";
+import {
+  LEDGER_KEY_BYTES,
+  readSuccession,
+  type Scheme,
+  SCHEMES,
+  type Succession,
+} from "./succession.js";
 
 export interface Member {
   readonly name: string;
@@ -28,6 +37,13 @@ export interface Contract {
   readonly roundSeconds: number;
 }
 
+/** The signature scheme of each kind of key. */
+export interface Schemes {
+  readonly certifying: Scheme;
+  readonly identity: Scheme;
+  readonly ledger: Scheme;
+}
+
 export interface CommitteeFile {
   readonly network: Hex;
   readonly epoch: bigint;
@@ -39,8 +55,16 @@ export interface CommitteeFile {
     | { readonly key: Hex; readonly contract?: undefined }
     | { readonly key?: undefined; readonly contract: Contract }
   );
+  /** Only a file of version 3 names them. */
+  readonly schemes: Schemes | undefined;
+  /** The latest successions of the ledger's key. The last names the present one. */
+  readonly ledgerSuccessions: readonly Succession[];
   readonly members: readonly Member[];
 }
+
+/** From version 3 on, a file has a key with this prefix, which names the first release that reads it. */
+const NEEDS_PREFIX = "needs-larkspur-";
+const NEEDS = `${NEEDS_PREFIX}0.3`;
 
 /** In valid JSON: a string, with its colon if it is a key; or a number. */
 const TOKEN = /("(?:[^"\\]|\\.)*")(\s*:)?|-?\d[\d.eE+-]*/g;
@@ -56,11 +80,21 @@ export function parseCommitteeFile(source: string): CommitteeFile {
     });
 
   const { root, keysWritten } = parseExactly(source);
+  const keys = Object.keys(Object(root));
+  const later = keys.find((key) => key.startsWith(NEEDS_PREFIX) && key !== NEEDS);
+  const release = JSON.stringify(later?.slice(NEEDS_PREFIX.length));
+  ensure(later === undefined, "bad_committee", `it needs Larkspur ${release} or later`);
+  const isThird = keys.includes(NEEDS);
+  ensure(
+    !isThird || object(root, (field) => field(NEEDS)) === true,
+    "bad_committee",
+    `expected true for ${NEEDS}`,
+  );
   const { version, ...file } = object(root, (field) => ({
     version: integer(field("version"), 255n),
     network: hex(field("network"), 8),
     epoch: integer(field("epoch"), MAX_U64),
-    protocol: Object.hasOwn(root as object, "protocol") ? u32(field("protocol")) : undefined,
+    protocol: isThird || keys.includes("protocol") ? u32(field("protocol")) : undefined,
     parameters: object(field("parameters"), (field) => ({
       maxPayloadBytes: u32(field("max_payload_bytes")),
       maxLifetimeMs: u32(field("max_lifetime_ms")),
@@ -80,9 +114,17 @@ export function parseCommitteeFile(source: string): CommitteeFile {
               roundSeconds: positive(field("round_seconds")),
             },
           }
-        : { key: hex(field("key"), 32) }),
+        : { key: ledgerKey(field("key")) }),
       url: text(field("url")),
     })),
+    schemes: isThird
+      ? object(field("schemes"), (field) => ({
+          certifying: scheme(field("certifying")),
+          identity: scheme(field("identity")),
+          ledger: scheme(field("ledger")),
+        }))
+      : undefined,
+    ledgerSuccessions: isThird ? list(field("ledger_successions")).map(succession) : [],
     members: list(field("members")).map((member) =>
       object(member, (field) => ({
         name: text(field("name")),
@@ -95,8 +137,9 @@ export function parseCommitteeFile(source: string): CommitteeFile {
     ),
   }));
   ensure(keysRead === keysWritten, "bad_committee", "a key is unknown, or given twice");
-  const known = "only version 1 without a protocol, and version 2 with one, are known";
-  ensure(version === (file.protocol === undefined ? 1n : 2n), "version", known);
+  const expected = isThird ? 3n : file.protocol === undefined ? 1n : 2n;
+  const why = `a file with these keys has version ${expected}, and none above 3 is known`;
+  ensure(version === expected, "version", why);
   return file;
 }
 
@@ -132,6 +175,26 @@ function text(value: unknown): string {
 function hex(value: unknown, bytes: number): Hex {
   const digits = new RegExp(`^s[0-9a-fA-F]{${2 * bytes}}$`);
   return unmark(value, digits, `${bytes} bytes in hex`).toLowerCase();
+}
+
+function ledgerKey(value: unknown): Hex {
+  const lengths = Object.values(LEDGER_KEY_BYTES);
+  return hex(value, lengths.find((bytes) => 2 * bytes === text(value).length) ?? 32);
+}
+
+function scheme(value: unknown): Scheme {
+  const found = SCHEMES.find((name) => name === text(value));
+  ensure(found !== undefined, "bad_committee", "a signature scheme is unknown");
+  return found;
+}
+
+function succession(value: unknown): Succession {
+  const bytes = hexToBytes(hex(value, text(value).length >> 1));
+  try {
+    return decode(bytes, readSuccession);
+  } catch {
+    throw new ProofError("bad_committee", "a succession is malformed");
+  }
 }
 
 function integer(value: unknown, max: bigint): bigint {

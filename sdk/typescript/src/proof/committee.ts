@@ -10,13 +10,29 @@ import {
   type Member,
   type Parameters,
   parseCommitteeFile,
+  type Schemes,
 } from "./committee-file.js";
 import { hash, POP, SIG } from "./crypto.js";
 import { ensure, ProofError } from "./error.js";
+import {
+  checkLedgerSignature,
+  type Dated,
+  follow,
+  lastNumber,
+  mayBecome,
+  schemeOf,
+  SCHEMES,
+  type Succession,
+  type TrustedKey,
+} from "./succession.js";
 
 /** Half a minute of batches at the default pace. Beyond it the oldest is forgotten. */
 const REMEMBERED_CERTIFICATES = 1024;
 const MAX_SUCCESSOR_BYTES = 96_000;
+const KINDS_OF_KEY = ["certifying", "identity", "ledger"] as const;
+
+export const NEEDS_CHAIN =
+  "this network settles on Ethereum, so checking a round takes an Ethereum node";
 
 /** A checked committee file. Keep it: it is slow to make, and remembers good certificates. */
 export class Committee implements CommitteeFile {
@@ -25,6 +41,8 @@ export class Committee implements CommitteeFile {
   readonly protocol: number | undefined;
   readonly parameters: Parameters;
   readonly ledger: CommitteeFile["ledger"];
+  readonly schemes: Schemes | undefined;
+  readonly ledgerSuccessions: readonly Succession[];
   readonly members: readonly Member[];
   /** f: how many members may be faulty. */
   readonly maxFaulty: number;
@@ -34,6 +52,8 @@ export class Committee implements CommitteeFile {
   readonly fingerprint: Hex;
   readonly #keys: BlsKey[];
   readonly #goodCertificates = new Set<string>();
+  /** Oldest first. Only a committee that was learnt from closing proofs has any. */
+  #retiredKeys: readonly TrustedKey[] = [];
 
   /** Checks a committee file, with every proof of possession. That blocks for about 6 ms a member, or 50 in a browser. */
   static parse(source: string | Uint8Array): Committee {
@@ -42,6 +62,7 @@ export class Committee implements CommitteeFile {
     const text = typeof source === "string" ? source : decoder.decode(source);
     ensure(!text.startsWith("\ufeff"), "bad_committee", "the file begins with a byte order mark");
     const file = parseCommitteeFile(text);
+    checkSchemes(file);
     checkMembers(file.members);
     checkParameters(file.parameters);
     if (file.ledger.contract) {
@@ -66,26 +87,70 @@ export class Committee implements CommitteeFile {
     this.protocol = file.protocol;
     this.parameters = file.parameters;
     this.ledger = file.ledger;
+    this.schemes = file.schemes;
+    this.ledgerSuccessions = file.ledgerSuccessions;
     this.members = file.members;
     this.maxFaulty = Math.floor((file.members.length - 1) / 3);
     this.quorum = Math.floor((file.members.length + this.maxFaulty) / 2) + 1;
     this.fingerprint = fingerprint(file);
   }
 
-  /** @internal Checks the next epoch's file, and that it may take over from this committee. */
-  successor(file: Uint8Array): Committee {
+  /** How often the ledger's key has been replaced. */
+  get ledgerKeyNumber(): number {
+    return lastNumber(this.ledgerSuccessions);
+  }
+
+  /** @internal Checks the next epoch's file, and that it may take over at a header of this date. */
+  successor(file: Uint8Array, closing: Required<Omit<Dated, "expiryMs">>): Committee {
     ensure(file.length <= MAX_SUCCESSOR_BYTES, "bad_committee", "the successor's file is too long");
     const next = Committee.parse(file);
     ensure(next.protocol !== undefined, "bad_committee", "a successor must name its protocol");
     const continues =
-      next.network === this.network &&
-      ledgerId(next) === ledgerId(this) &&
-      next.epoch === this.epoch + 1n;
+      next.network === this.network && this.#handsLedgerTo(next) && next.epoch === this.epoch + 1n;
     ensure(continues, "bad_committee", "it is not the next epoch of this network and ledger");
     for (const name of Object.keys(this.parameters) as (keyof Parameters)[]) {
       ensure(next.parameters[name] >= this.parameters[name], "bad_committee", `${name} has fallen`);
     }
+    const [before, after] = [schemesOf(this), schemesOf(next)];
+    const keepsUp = KINDS_OF_KEY.every((kind) => mayBecome(before[kind], after[kind]));
+    ensure(
+      keepsUp && !(this.schemes && !next.schemes),
+      "bad_committee",
+      "it moves back to an earlier version or scheme",
+    );
+    next.#retiredKeys = this.#retiredKeys;
+    if (next.ledgerKeyNumber > this.ledgerKeyNumber) {
+      const expiryMs = closing.timeMs + BigInt(this.parameters.maxLifetimeMs);
+      next.#retiredKeys = [
+        ...this.#retiredKeys,
+        { ...this.#ledgerKey(), last: { ...closing, expiryMs } },
+      ];
+    }
     return next;
+  }
+
+  /** Members cannot appoint a ledger. */
+  #handsLedgerTo(next: Committee): boolean {
+    if (next.ledgerKeyNumber <= this.ledgerKeyNumber) {
+      return next.ledgerKeyNumber === this.ledgerKeyNumber && ledgerId(next) === ledgerId(this);
+    }
+    try {
+      return follow(this.network, this.#ledgerKey(), next.ledgerSuccessions) === next.ledger.key;
+    } catch (error) {
+      if (error instanceof ProofError) return false;
+      throw error;
+    }
+  }
+
+  #ledgerKey(): TrustedKey {
+    ensure(this.ledger.key !== undefined, "needs_chain", NEEDS_CHAIN);
+    return { number: this.ledgerKeyNumber, key: this.ledger.key };
+  }
+
+  /** @internal `dates` are those of all that `message` is to prove. */
+  checkLedgerSigned(message: Uint8Array, signature: Uint8Array, dates: readonly Dated[]): void {
+    const known = [...this.#retiredKeys, this.#ledgerKey()];
+    checkLedgerSignature(this.network, known, message, signature, dates);
   }
 
   /** @internal */
@@ -115,6 +180,28 @@ export class Committee implements CommitteeFile {
       this.#goodCertificates.delete(oldest!);
     }
   }
+}
+
+function schemesOf({ schemes, ledger }: CommitteeFile): Schemes {
+  const usual = ledger.contract ? "contract" : "ed25519";
+  return schemes ?? { certifying: "bls", identity: "ed25519", ledger: usual };
+}
+
+function checkSchemes(file: CommitteeFile): void {
+  const [schemes, { key, contract }] = [schemesOf(file), file.ledger];
+  const why =
+    "ml-dsa-65 cannot be used with the Ethereum contract, which verifies only BLS and Ed25519";
+  ensure(!contract || !Object.values(schemes).includes("ml-dsa-65"), "bad_committee", why);
+  const isUsual = schemes.certifying === "bls" && schemes.identity === "ed25519";
+  ensure(isUsual, "bad_committee", "in this release, members' keys must be in bls and ed25519");
+  const fits = schemes.ledger === (contract ? "contract" : schemeOf(key));
+  ensure(fits, "bad_committee", `the ledger does not have the scheme ${schemes.ledger}`);
+  const last = file.ledgerSuccessions.at(-1);
+  ensure(
+    !last || last.key === key,
+    "bad_committee",
+    "the last succession must name the ledger's key",
+  );
 }
 
 function checkMembers(members: readonly Member[]): void {
@@ -164,7 +251,7 @@ function ledgerId({ ledger: { key, contract } }: CommitteeFile): Hex {
 }
 
 function fingerprint(file: CommitteeFile): Hex {
-  const { network, epoch, protocol, parameters, ledger, members } = file;
+  const { network, epoch, protocol, parameters, ledger, schemes, members } = file;
   const front = concatBytes(
     hexToBytes(network),
     u64(epoch),
@@ -174,7 +261,12 @@ function fingerprint(file: CommitteeFile): Hex {
     u32(parameters.maxForcedPerRound),
   );
   const [ledgerKind, ledgerBytes] = [
-    Uint8Array.of(ledger.contract ? 1 : 0),
+    schemes
+      ? Uint8Array.of(
+          ...KINDS_OF_KEY.map((kind) => SCHEMES.indexOf(schemes[kind])),
+          ...u32(lastNumber(file.ledgerSuccessions)),
+        )
+      : Uint8Array.of(ledger.contract ? 1 : 0),
     hexToBytes(ledgerId(file)),
   ];
   const identities = members.map((member) => {
@@ -187,6 +279,6 @@ function fingerprint(file: CommitteeFile): Hex {
     return hash("committee", concatBytes(front, ledgerBytes, ...entries));
   }
   const details = concatBytes(u32(protocol), ledgerKind, ledgerBytes, ...identities);
-  const digest = hexToBytes(hash("committee-details", details));
+  const digest = hexToBytes(hash(schemes ? "committee-details/v2" : "committee-details", details));
   return hash("committee/v3", concatBytes(front, digest, ...keys));
 }

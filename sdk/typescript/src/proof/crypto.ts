@@ -25,7 +25,13 @@ type Kind =
   | "absence"
   | "committee"
   | "committee/v3"
-  | "committee-details";
+  | "committee-details"
+  | "committee-details/v2"
+  | "ledger-key"
+  | "ledger-statement"
+  | "succession"
+  | "succession-acceptance"
+  | "successions";
 
 const TAG_VERSIONS: Partial<Record<Kind, number>> = {
   committee: 2,

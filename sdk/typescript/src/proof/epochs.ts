@@ -12,6 +12,7 @@ import {
   checkCheckpointSize,
   checkHeader,
   closesEpoch,
+  dateOf,
   type Header,
   mayLeadTo,
   readCertifiedHeader,
@@ -133,7 +134,7 @@ export class Committees {
     ensure(isCommitted, "mismatch", "the checkpoint is not what its header commits to");
     if (known?.certified.header.digest === header.digest) return;
 
-    const next = committee.successor(fileAtTheEnd(checkpoint));
+    const next = committee.successor(fileAtTheEnd(checkpoint), dateOf(header));
     ensure(next.fingerprint === header.next, "mismatch", "the header names another committee");
     if (known) this.#rivals = [known, proof];
     this.#checkRunning();

@@ -10,6 +10,8 @@ export type ProofErrorCode =
   | "too_few_signers"
   | "not_final"
   | "bad_signature"
+  | "retired_key"
+  | "unknown_ledger_key"
   | "mismatch"
   | "outside_lifetime"
   | "future_time"

@@ -269,3 +269,11 @@ export function mayLeadTo(a: Ancestor, b: Header): boolean {
   if (rounds > 0n) return offset <= slots && offset <= (steps - rounds) * MAX_SLOTS;
   return b.inbox === a.inbox && b.forced === 0 && offset - BigInt(end(a).offset) === slots;
 }
+
+export function dateOf({
+  first,
+  height,
+  logTimeMs,
+}: Header): Record<"round" | "height" | "timeMs", bigint> {
+  return { round: first.round, height, timeMs: logTimeMs };
+}

@@ -2,28 +2,36 @@
 
 import { concatBytes, hexToBytes } from "@noble/hashes/utils.js";
 
-import { decode, decodeFile, encodeFile, type Hex, type Reader, u32, u64 } from "./codec.js";
+import {
+  decode,
+  decodeLedgerFile,
+  encodeLedgerFile,
+  type Hex,
+  type Reader,
+  u32,
+  u64,
+} from "./codec.js";
 import type { Committee } from "./committee.js";
-import { ed25519Holds, hash, tagged } from "./crypto.js";
+import { hash, tagged } from "./crypto.js";
 import { Committees, type Trusted } from "./epochs.js";
 import { ensure } from "./error.js";
-import { checkHeader, checkInHistory, end, type Header, readHeader } from "./header.js";
+import { checkHeader, checkInHistory, dateOf, end, type Header, readHeader } from "./header.js";
 import { withJson } from "./json.js";
 import { entryLeaf, headerLeaf, pathOf, proves, root } from "./merkle.js";
 import { Position } from "./position.js";
 import {
   checkInclusion,
-  type Preconfirmation,
+  type Inclusion,
   provedPosition,
   readInclusion,
 } from "./preconfirmation.js";
 import { signaturesHash } from "./signatures.js";
+import { type Dated, isLong, takeSignature } from "./succession.js";
 import { checkSlot, checkSigned, readTransaction, type Transaction } from "./transaction.js";
 
 const MAX_INBOX_BYTES = 6 << 20;
 
-export const NEEDS_CHAIN =
-  "this network settles on Ethereum, so checking a round takes an Ethereum node";
+export { NEEDS_CHAIN } from "./committee.js";
 
 export interface FinalRound {
   readonly network: Hex;
@@ -75,24 +83,38 @@ export function readFinalRound(reader: Reader): FinalRound {
     settledDigest: reader.digest(),
     settledLogTimeMs: reader.u64(),
     digest: hash("round", reader.since(start)),
-    signature: reader.take(64),
+    signature: takeSignature(reader),
   });
 }
 
-function checkLedgerSigned(committee: Committee, message: Uint8Array, signature: Uint8Array): void {
-  ensure(committee.ledger.key !== undefined, "needs_chain", NEEDS_CHAIN);
-  const holds = ed25519Holds(committee.ledger.key, message, signature);
-  ensure(holds, "bad_signature", "the ledger's signature does not verify");
+function datesOfRound(round: FinalRound): Dated[] {
+  return [
+    { round: round.round, timeMs: round.closedMs },
+    { round: round.settledHead.round, height: round.settledHeight, timeMs: round.settledLogTimeMs },
+  ];
 }
 
-function checkFinalRound(committee: Committee, round: FinalRound, roundDigest?: Hex): void {
+function dateOfId(id: Hex): Dated {
+  return { expiryMs: BigInt(`0x${id.slice(0, 16)}`) };
+}
+
+const hasLongRound = ({ round }: { round: FinalRound }): boolean => isLong(round.signature);
+
+/** `dates` are those of whatever the round is to prove. */
+function checkFinalRound(
+  committee: Committee,
+  round: FinalRound,
+  roundDigest?: Hex,
+  dates: Dated[] = [],
+): void {
   committee.checkNetwork(round.network);
   if (committee.ledger.contract && roundDigest !== undefined) {
     ensure(!round.signature.some(Boolean), "malformed", "a contract's round has no signature");
     const isTrue = round.digest === roundDigest.replace(/^0x/, "").toLowerCase();
     return ensure(isTrue, "not_on_chain", "the round is not the one that the contract has closed");
   }
-  checkLedgerSigned(committee, tagged("round", hexToBytes(round.digest)), round.signature);
+  const message = tagged("round", hexToBytes(round.digest));
+  committee.checkLedgerSigned(message, round.signature, [...datesOfRound(round), ...dates]);
 }
 
 /** The number of the round that a FinalRound, a forced proof or a settlement proof claims. */
@@ -150,29 +172,41 @@ export function verifyInbox(trusted: Trusted, bytes: Uint8Array, roundDigest?: H
 /** The transaction will settle at `position` or earlier. */
 export function verifyForcedReceipt(trusted: Trusted, bytes: Uint8Array): LedgerProof {
   const committee = Committees.from(trusted).newest;
-  const { id, position, signature } = decodeFile("LKFR", bytes, (reader) => ({
-    id: reader.id(),
-    position: reader.position(),
-    signature: reader.take(64),
-  }));
+  const { id, position, signature } = decodeLedgerFile(
+    "LKFR",
+    bytes,
+    (reader) => ({
+      id: reader.id(),
+      position: reader.position(),
+      signature: takeSignature(reader),
+    }),
+    ({ signature }) => isLong(signature),
+  );
   const signed = concatBytes(
     hexToBytes(committee.network + id),
     u64(position.round),
     u32(position.offset),
   );
-  checkLedgerSigned(committee, tagged("receipt", signed), signature);
+  // A receipt is given while the round before is the last.
+  const dates = [{ round: position.round - 1n }, dateOfId(id)];
+  committee.checkLedgerSigned(tagged("receipt", signed), signature, dates);
   return { id, position, bytes };
 }
 
 /** The `.lkfp` file for one slot of an inbox, whose round is given as encoded. */
-export function encodeForcedProof(
-  round: Uint8Array,
-  { transactions }: Inbox,
-  slot: number,
-): Uint8Array {
+export function encodeForcedProof(round: Uint8Array, inbox: Inbox, slot: number): Uint8Array {
+  const { transactions } = inbox;
   const leaves = transactions.map(({ id }) => entryLeaf(id));
   const [id, path] = [hexToBytes(transactions[slot]!.id), pathOf(leaves, slot)];
-  return encodeFile("LKFP", round, id, u32(slot), Uint8Array.of(path.length), ...path);
+  return encodeLedgerFile(
+    "LKFP",
+    hasLongRound(inbox),
+    round,
+    id,
+    u32(slot),
+    Uint8Array.of(path.length),
+    ...path,
+  );
 }
 
 /** The transaction is settled at `position` or earlier. */
@@ -182,13 +216,29 @@ export function verifyForcedProof(
   roundDigest?: Hex,
 ): LedgerProof {
   const committee = Committees.from(trusted).newest;
-  const { round, inclusion } = decodeFile("LKFP", bytes, (reader) => ({
-    round: readFinalRound(reader),
-    inclusion: readInclusion(reader),
-  }));
-  checkFinalRound(committee, round, roundDigest);
+  const { round, inclusion } = decodeLedgerFile(
+    "LKFP",
+    bytes,
+    (reader) => ({
+      round: readFinalRound(reader),
+      inclusion: readInclusion(reader),
+    }),
+    hasLongRound,
+  );
+  checkFinalRound(committee, round, roundDigest, [dateOfId(inclusion.id)]);
   checkInclusion(inclusion, round.forced, round.forcedRoot);
   return { id: inclusion.id, position: new Position(round.round, inclusion.slot), bytes };
+}
+
+/** Verifies nothing. */
+export function decodeSettlementProof(bytes: Uint8Array) {
+  const read = (reader: Reader) => ({
+    round: readFinalRound(reader),
+    header: readHeader(reader),
+    headerPath: reader.path(),
+    inclusion: readInclusion(reader),
+  });
+  return decodeLedgerFile("LKSP", bytes, read, hasLongRound);
 }
 
 /** The transaction is settled at exactly `position`. */
@@ -197,17 +247,18 @@ export function verifySettlementProof(
   bytes: Uint8Array,
   roundDigest?: Hex,
 ): LedgerProof {
-  const { round, header, headerPath, inclusion } = decodeFile("LKSP", bytes, (reader) => ({
-    round: readFinalRound(reader),
-    header: readHeader(reader),
-    headerPath: reader.path(),
-    inclusion: readInclusion(reader),
-  }));
-  const committee = Committees.from(trusted).nearest(header.epoch);
-  checkFinalRound(committee, round, roundDigest);
-  checkHeader(committee, header, { isSettled: true });
+  const { round, header, headerPath, inclusion } = decodeSettlementProof(bytes);
+  const known = Committees.from(trusted);
+  checkFinalRound(known.newest, round, roundDigest, [dateOf(header), dateOfId(inclusion.id)]);
+  checkHeader(known.nearest(header.epoch), header, { isSettled: true });
   checkInHistory(header, headerPath, round.settledHeight, round.settledRoot);
   return { id: inclusion.id, position: provedPosition(header, inclusion), bytes };
+}
+
+/** The claim that a transaction has a place in a batch. A pre-confirmation is one. */
+export interface Placed {
+  readonly certified: { readonly header: Header };
+  readonly inclusion: Inclusion;
 }
 
 /**
@@ -218,7 +269,7 @@ export function joinSettlement(
   committees: Committees,
   round: FinalRound,
   encoded: { round: Uint8Array; headerPath: Uint8Array },
-  held: readonly Preconfirmation[],
+  held: readonly Placed[],
 ): (LedgerProof | undefined)[] {
   const headerPath = decode(encoded.headerPath, (reader) => reader.path());
   let proved: Hex | undefined;
@@ -230,8 +281,9 @@ export function joinSettlement(
       checkHeader(committees.nearest(header.epoch), header, { isSettled: true });
       proved = header.digest;
     }
-    const bytes = encodeFile(
+    const bytes = encodeLedgerFile(
       "LKSP",
+      isLong(round.signature),
       encoded.round,
       header.bytes,
       encoded.headerPath,
@@ -253,15 +305,21 @@ export interface AbsenceProof {
 /** The transaction is dead. If the proof is genuine and it may still settle, that is `premature`. */
 export function verifyAbsenceProof(trusted: Trusted, bytes: Uint8Array): AbsenceProof {
   const committee = Committees.from(trusted).newest;
-  const { round, signature, transaction } = decodeFile("LKAP", bytes, (reader) => ({
-    round: readFinalRound(reader),
-    signature: reader.take(64),
-    transaction: readTransaction(reader),
-  }));
+  const { round, signature, transaction } = decodeLedgerFile(
+    "LKAP",
+    bytes,
+    (reader) => ({
+      round: readFinalRound(reader),
+      signature: takeSignature(reader),
+      transaction: readTransaction(reader),
+    }),
+    (proof) => hasLongRound(proof) || isLong(proof.signature),
+  );
   const { id } = transaction;
   checkFinalRound(committee, round);
   checkSigned(committee, transaction);
-  checkLedgerSigned(committee, tagged("absence", hexToBytes(round.digest + id)), signature);
+  const message = tagged("absence", hexToBytes(round.digest + id));
+  committee.checkLedgerSigned(message, signature, [...datesOfRound(round), dateOfId(id)]);
   ensure(
     decides(round, transaction),
     "premature",

@@ -61,7 +61,7 @@ impl Ledger {
     pub fn start(dir: &Path) -> Result<Self, ServiceError> {
         let service = Service::open(Config {
             committee: committee().clone(),
-            key: SAMPLE.fixture.ledger.clone(),
+            key: SAMPLE.fixture.ledger.clone().into(),
             dirs: Directories::under(dir),
             round_length: Duration::from_secs(86_400),
             signing_delay: Duration::ZERO,

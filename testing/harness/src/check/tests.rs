@@ -398,7 +398,7 @@ async fn the_log_is_read_in_order_from_a_ledger_with_few_feeds_to_spare() {
     larkspur_ledger::create_directories(&dirs, &fixture.ledger.public()).unwrap();
     let service = larkspur_ledger::Service::open(larkspur_ledger::Config {
         committee: fixture.committee.clone(),
-        key: fixture.ledger.clone(),
+        key: fixture.ledger.clone().into(),
         dirs,
         round_length: Duration::from_millis(200),
         signing_delay: Duration::ZERO,

@@ -91,7 +91,7 @@ impl Cluster {
         self.finish_change().await?;
         let current = self.changes.known.newest().clone();
         let mut file = CommitteeFile {
-            version: CommitteeFile::VERSION_WITH_PROTOCOL,
+            version: current.file().version.max(CommitteeFile::VERSION_WITH_PROTOCOL),
             epoch: current.epoch() + 1,
             protocol: Some(protocol()),
             ..current.file().clone()

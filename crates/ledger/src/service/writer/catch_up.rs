@@ -129,7 +129,8 @@ impl Writer {
         let signed = self.unplaced.as_mut().map(|it| std::mem::take(&mut it.rounds));
         // The newest first, so that the target is saved once.
         for round in signed.into_iter().flatten().rev() {
-            self.raise_target(Seen { round: Some(round), ..Seen::default() })?;
+            let round = Some(self.disk.rounds().signed(round));
+            self.raise_target(Seen { round, ..Seen::default() })?;
         }
         self.restore_rounds()?;
         self.sync()?;
@@ -418,7 +419,7 @@ impl Writer {
         }
         let draft = self.chosen_draft()?;
         let header = draft.rounds.iter().find(|it| it.round == open)?;
-        // Ed25519 is deterministic, so this is the very signature that may have been released.
+        // It is the very round that may have been released.
         Some((header.clone().sign(&self.key), Some(draft.started_ns)))
     }
 

@@ -238,7 +238,7 @@ fn successors(story: &Epochs) -> Vec<(&'static str, Case)> {
             "another ledger",
             |it| {
                 it.ledger.id =
-                    larkspur_proof::LedgerId::Key(SecretKey::from_seed(&[7; 32]).public())
+                    larkspur_proof::LedgerId::Key(SecretKey::from_seed(&[7; 32]).public().into())
             },
             BAD,
         ),

@@ -1,10 +1,12 @@
 //! `docs/spec/vectors.json`, which other verifiers are tested against.
 //!
 //! After a deliberate change, rewrite it with `LARKSPUR_WRITE_VECTORS=1 cargo test -p larkspur-proof`.
+//! For the vectors of keys, whose bytes differ each time, the variable is `LARKSPUR_WRITE_KEY_VECTORS`.
 
 mod certified;
 mod committees;
 mod epochs;
+mod keys;
 mod ledger;
 mod on_chain;
 mod outcome;

@@ -74,9 +74,9 @@ pub fn of_bytes(kind: &str, trusted: &Committees, bytes: Vec<u8>) -> Outcome {
         "forced_proofs" => {
             decode(bytes, |it: ForcedProof| Ok(placed(it.id, it.verify(committee)?)))
         }
-        "settlement_proofs" => decode(bytes, |it: SettlementProof| {
-            Ok(placed(it.id, it.verify(trusted.nearest(it.header.epoch))?))
-        }),
+        "settlement_proofs" => {
+            decode(bytes, |it: SettlementProof| Ok(placed(it.id, it.verify_with(trusted)?)))
+        }
         "absence_proofs" => decode(bytes, |it: AbsenceProof| {
             it.verify(committee)?;
             Ok(json!({ "id": it.transaction.id(), "round": it.round.header.round.to_string() }))
@@ -152,6 +152,8 @@ pub fn name(error: Error) -> &'static str {
         Error::FutureTime { .. } => "future_time",
         Error::NeedsChain => "needs_chain",
         Error::NotOnChain => "not_on_chain",
+        Error::RetiredKey => "retired_key",
+        Error::UnknownLedgerKey => "unknown_ledger_key",
         Error::Premature => "premature",
         Error::NoConflict => "no_conflict",
         Error::Committee(_) => "bad_committee",

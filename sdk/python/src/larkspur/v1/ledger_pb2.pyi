@@ -114,7 +114,7 @@ class LedgerStatusRequest(_message.Message):
     def __init__(self) -> None: ...
 
 class LedgerStatus(_message.Message):
-    __slots__ = ("posted_height", "final_round", "settled_ahead", "round_ms", "damaged_from", "damaged_count", "assigning", "awaited_height")
+    __slots__ = ("posted_height", "final_round", "settled_ahead", "round_ms", "damaged_from", "damaged_count", "assigning", "awaited_height", "committee_file_version")
     POSTED_HEIGHT_FIELD_NUMBER: _ClassVar[int]
     FINAL_ROUND_FIELD_NUMBER: _ClassVar[int]
     SETTLED_AHEAD_FIELD_NUMBER: _ClassVar[int]
@@ -123,6 +123,7 @@ class LedgerStatus(_message.Message):
     DAMAGED_COUNT_FIELD_NUMBER: _ClassVar[int]
     ASSIGNING_FIELD_NUMBER: _ClassVar[int]
     AWAITED_HEIGHT_FIELD_NUMBER: _ClassVar[int]
+    COMMITTEE_FILE_VERSION_FIELD_NUMBER: _ClassVar[int]
     posted_height: int
     final_round: bytes
     settled_ahead: int
@@ -131,7 +132,8 @@ class LedgerStatus(_message.Message):
     damaged_count: int
     assigning: bool
     awaited_height: int
-    def __init__(self, posted_height: _Optional[int] = ..., final_round: _Optional[bytes] = ..., settled_ahead: _Optional[int] = ..., round_ms: _Optional[int] = ..., damaged_from: _Optional[int] = ..., damaged_count: _Optional[int] = ..., assigning: _Optional[bool] = ..., awaited_height: _Optional[int] = ...) -> None: ...
+    committee_file_version: int
+    def __init__(self, posted_height: _Optional[int] = ..., final_round: _Optional[bytes] = ..., settled_ahead: _Optional[int] = ..., round_ms: _Optional[int] = ..., damaged_from: _Optional[int] = ..., damaged_count: _Optional[int] = ..., assigning: _Optional[bool] = ..., awaited_height: _Optional[int] = ..., committee_file_version: _Optional[int] = ...) -> None: ...
 
 class Signed(_message.Message):
     __slots__ = ("final_round", "receipt", "complete", "start_number")

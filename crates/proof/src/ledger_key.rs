@@ -1,0 +1,160 @@
+//! The stand-in ledger's keys, in either scheme.
+
+use std::{fmt, str::FromStr, sync::Arc};
+
+use aws_lc_rs::signature::{
+    KeyPair, ML_DSA_65, ML_DSA_65_SIGNING, PqdsaKeyPair, UnparsedPublicKey,
+};
+use bytes::Bytes;
+
+use crate::{
+    Digest, Domain, Error, PublicKey, Scheme, SecretKey, Signature,
+    codec::{Codec, serde_as_text},
+};
+
+const NAME_DOMAIN: Domain = Domain::new("larkspur/ledger-key/v1");
+const ML_DSA_KEY_BYTES: usize = 1_952;
+const ML_DSA_SIGNATURE_BYTES: usize = 3_309;
+
+/// A public key of the ledger. As text it is the key in hexadecimal, whose length gives the scheme.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum LedgerKey {
+    /// An Ed25519 key.
+    Ed25519(PublicKey),
+    /// An ML-DSA-65 key.
+    MlDsa65(Arc<[u8; ML_DSA_KEY_BYTES]>),
+}
+
+impl LedgerKey {
+    /// No scheme's signature is longer.
+    pub(crate) const MAX_SIGNATURE_BYTES: usize = ML_DSA_SIGNATURE_BYTES;
+
+    /// Its scheme.
+    pub fn scheme(&self) -> Scheme {
+        match self {
+            Self::Ed25519(_) => Scheme::Ed25519,
+            Self::MlDsa65(_) => Scheme::MlDsa65,
+        }
+    }
+
+    /// What people compare: an Ed25519 key itself, or a hash of a longer one.
+    pub fn name(&self) -> Digest {
+        match self {
+            Self::Ed25519(key) => Digest(key.0),
+            Self::MlDsa65(key) => NAME_DOMAIN.hash(&key[..]),
+        }
+    }
+
+    pub(crate) fn bytes(&self) -> &[u8] {
+        match self {
+            Self::Ed25519(key) => &key.0,
+            Self::MlDsa65(key) => &key[..],
+        }
+    }
+
+    /// The key alone decides the scheme, so a signature of another never verifies.
+    pub(crate) fn verify(&self, domain: Domain, message: &[u8], signature: &[u8]) -> bool {
+        match self {
+            Self::Ed25519(key) => {
+                signature.try_into().is_ok_and(|it| key.verify(domain, message, &Signature(it)))
+            }
+            Self::MlDsa65(key) => UnparsedPublicKey::new(&ML_DSA_65, &key[..])
+                .verify(&domain.tag(message), signature)
+                .is_ok(),
+        }
+    }
+}
+
+impl From<PublicKey> for LedgerKey {
+    fn from(key: PublicKey) -> Self {
+        Self::Ed25519(key)
+    }
+}
+
+impl Codec for LedgerKey {
+    fn write(&self, out: &mut Vec<u8>) {
+        out.push(self.scheme() as u8);
+        out.extend_from_slice(self.bytes());
+    }
+
+    fn read(input: &mut Bytes) -> Result<Self, Error> {
+        match u8::read(input)? {
+            code if code == Scheme::Ed25519 as u8 => Codec::read(input).map(Self::Ed25519),
+            code if code == Scheme::MlDsa65 as u8 => Codec::read(input).map(Self::MlDsa65),
+            _ => Err(Error::Malformed("the ledger's key has a scheme that this release lacks")),
+        }
+    }
+}
+
+impl fmt::Display for LedgerKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&hex::encode(self.bytes()))
+    }
+}
+
+impl FromStr for LedgerKey {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self, Error> {
+        let bytes = hex::decode(text).unwrap_or_default();
+        let short = bytes[..].try_into().map(|key| Self::Ed25519(PublicKey(key)));
+        let found = short.or_else(|_| bytes[..].try_into().map(|key| Self::MlDsa65(Arc::new(key))));
+        found.map_err(|_| Error::Malformed("expected 32 or 1952 bytes in hexadecimal"))
+    }
+}
+
+serde_as_text!(LedgerKey);
+
+/// The secret of a [`LedgerKey`].
+#[derive(Clone)]
+pub(crate) enum Secret {
+    Ed25519(Box<SecretKey>),
+    MlDsa65 { pair: Arc<PqdsaKeyPair>, seed: [u8; 32] },
+}
+
+impl Secret {
+    pub(crate) fn from_seed(scheme: Scheme, seed: &[u8; 32]) -> Result<Self, Error> {
+        match scheme {
+            Scheme::Ed25519 => Ok(Self::Ed25519(SecretKey::from_seed(seed).into())),
+            Scheme::MlDsa65 => {
+                let pair = PqdsaKeyPair::from_seed(&ML_DSA_65_SIGNING, seed);
+                Ok(Self::MlDsa65 {
+                    pair: pair.expect("any 32 bytes are a seed").into(),
+                    seed: *seed,
+                })
+            }
+            Scheme::Bls | Scheme::Contract => {
+                Err(Error::Malformed("the ledger's key has the scheme ed25519 or ml-dsa-65"))
+            }
+        }
+    }
+
+    pub(crate) fn public(&self) -> LedgerKey {
+        match self {
+            Self::Ed25519(key) => key.public().into(),
+            Self::MlDsa65 { pair, .. } => {
+                let key = pair.public_key().as_ref().try_into();
+                LedgerKey::MlDsa65(Arc::new(key.expect("FIPS 204 fixes a key's length")))
+            }
+        }
+    }
+
+    /// ML-DSA draws random bytes for each signature, so two of one message differ.
+    pub(crate) fn sign(&self, domain: Domain, message: &[u8]) -> Bytes {
+        match self {
+            Self::Ed25519(key) => key.sign(domain, message).0.to_vec().into(),
+            Self::MlDsa65 { pair, .. } => {
+                let mut signature = vec![0; ML_DSA_SIGNATURE_BYTES];
+                pair.sign(&domain.tag(message), &mut signature).expect("the signature fits");
+                signature.into()
+            }
+        }
+    }
+
+    pub(crate) fn keyed_hash(&self, domain: Domain, message: &[u8]) -> Digest {
+        match self {
+            Self::Ed25519(key) => domain.hash(&key.sign(domain, message).0),
+            Self::MlDsa65 { seed, .. } => domain.hash(&[seed, message].concat()),
+        }
+    }
+}

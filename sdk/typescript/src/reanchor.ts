@@ -1,0 +1,44 @@
+// Proving old entries again under the ledger's present key. A round covers every earlier header by
+// hashes alone, so no signature of the old proof is needed, or checked.
+
+import { expectBytes } from "./arguments.js";
+import { binary, type Json } from "./http.js";
+import type { Committees } from "./proof/epochs.js";
+import { ensure, ProofError } from "./proof/error.js";
+import { decodePreconfirmation } from "./proof/preconfirmation.js";
+import {
+  decodeSettlementProof,
+  type FinalRound,
+  joinSettlement,
+  type LedgerProof,
+  type Placed,
+} from "./proof/settlement.js";
+import { keyNumber } from "./proof/succession.js";
+
+/** What a `.lksp` or `.lkpc` file says, unverified. */
+export function claimOf(file: Uint8Array): Placed {
+  expectBytes(file, "each proof");
+  if (new TextDecoder().decode(file.subarray(0, 4)) !== "LKSP") return decodePreconfirmation(file);
+  const { header, inclusion } = decodeSettlementProof(file);
+  return { certified: { header }, inclusion };
+}
+
+/** Gives the new proof of each claim that a path proves. `round` is that of `body`, verified. */
+export function reanchorer(
+  committees: Committees,
+  round: FinalRound,
+  body: Json,
+): (claims: readonly Placed[], headerPath: Uint8Array) => (LedgerProof | undefined)[] {
+  const isPresent = keyNumber(round.signature) >= committees.newest.ledgerKeyNumber;
+  ensure(isPresent, "retired_key", "the server's round is signed by a retired key");
+  const encoded = binary(body, "final_round");
+  const join = (claim: Placed, headerPath: Uint8Array) => {
+    try {
+      return joinSettlement(committees, round, { round: encoded, headerPath }, [claim])[0];
+    } catch (error) {
+      if (error instanceof ProofError) return undefined;
+      throw error;
+    }
+  };
+  return (claims, headerPath) => claims.map((claim) => join(claim, headerPath));
+}

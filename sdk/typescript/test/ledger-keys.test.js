@@ -1,0 +1,55 @@
+// The client while a real ledger moves to an ML-DSA key.
+
+import assert from "node:assert/strict";
+import { spawn } from "node:child_process";
+import { once } from "node:events";
+import { readFileSync } from "node:fs";
+import { dirname, join } from "node:path";
+import { test } from "node:test";
+import { fileURLToPath } from "node:url";
+
+import * as sdk from "@larkspur/sdk";
+
+import { startNetwork } from "./network.js";
+
+const script = fileURLToPath(new URL("../../replace-ledger-key.sh", import.meta.url));
+
+test("the first file follows a new key, and the newest takes only re-anchored proofs", async (t) => {
+  const network = await startNetwork();
+  const [committee, sender] = [sdk.Committee.parse(network.committeeText), new sdk.Sender()];
+  const [client, ledger] = [new sdk.Client(committee), new sdk.Ledger(committee)];
+  const settled = async (payload) => {
+    const { preconfirmation } = await client.submit(sender.sign(committee, payload));
+    return [preconfirmation, await ledger.waitHonoured(preconfirmation)];
+  };
+  let stopLedger = () => undefined;
+  t.after(async () => {
+    await stopLedger();
+    await network.stop();
+  });
+  const [held, old] = await settled("before");
+
+  const dir = dirname(network.committeePath);
+  const operator = spawn(script, [dir, network.ledgerPid], { stdio: ["pipe", "pipe", "inherit"] });
+  const exited = once(operator, "exit");
+  stopLedger = () => (operator.stdin.end(), exited);
+  assert.equal(String(await Promise.race([once(operator.stdout, "data"), exited])), "replaced\n");
+
+  const newest = sdk.Committee.parse(readFileSync(join(dir, "newest.json")));
+  const [later] = await settled("after");
+  const [joined] = await ledger.settle([later]);
+  assert.deepEqual(sdk.verifySettlementProof(newest, joined.bytes).position, later.position);
+  const forced = await ledger.force(sender.sign(committee, "forced"));
+  assert.equal(sdk.verifyForcedReceipt(newest, forced.bytes).id, forced.id);
+  assert.equal(ledger.committee.ledgerKeyNumber, 1);
+  assert.equal((await ledger.verify(old.bytes)).id, held.id);
+
+  assert.throws(() => sdk.verifySettlementProof(newest, old.bytes), { code: "retired_key" });
+  const forged = Buffer.from(
+    Buffer.from(old.bytes).toString("hex").replace(old.id, "00".repeat(40)),
+    "hex",
+  );
+  const proofs = await new sdk.Ledger(newest).reanchor([old.bytes, held.bytes, forged]);
+  const positions = proofs.map((it) => it && sdk.verifySettlementProof(newest, it.bytes).position);
+  assert.deepEqual(positions, [held.position, held.position, undefined]);
+});
