@@ -130,6 +130,7 @@ These twenty decisions still shape the design. The sections after this one list 
 - [117](117-one-window-for-all-lanes.md) One window bounds the uncertified load of all lanes, and replaces the ramp.
 - [118](118-hedge-by-what-f-plus-one-members-do.md) The SDK judges a backlog by what more than f members do.
 - [2401](2401-what-closed-the-window.md) Cold connections and slow members closed the window. It now holds for a passing queue, and tests one that stays.
+- [2600](2600-two-lanes-in-place-of-the-window.md) A light and a bulk lane for each member were built in place of the window, and not kept.
 - [2402](2402-larger-turns-in-admission.md) Admission takes turns of 1,024, and several at once from a long queue.
 
 ## Proofs, answers and evidence

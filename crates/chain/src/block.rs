@@ -109,10 +109,10 @@ impl Block {
         Rank { view: self.view, height: self.parent.height.next() }
     }
 
-    /// The members whose lanes it takes bundles from. An invalid block may name some that no committee has,
+    /// The lanes that it takes bundles from. An invalid block may name some that no committee has,
     /// which are left out.
     pub fn lanes(&self) -> MemberSet {
-        let named = self.bundles.iter().map(|bundle| bundle.lane.member());
+        let named = self.bundles.iter().map(|bundle| bundle.lane);
         named.filter(|lane| lane.index() < Committee::MAX_SIZE).collect()
     }
 
@@ -121,8 +121,7 @@ impl Block {
         self.bundles.iter().map(|bundle| bundle.load).sum()
     }
 
-    /// The size limit (B5), which leaves no room for bulk lanes while verdicts go by member (K2). A TC
-    /// is bounded by its set of signers.
+    /// The size limit (B5). A TC is bounded by its set of signers.
     pub fn is_within_limits(&self) -> bool {
         let is_bounded = |plan: &Plan| {
             self.bundles.is_empty()
@@ -130,7 +129,6 @@ impl Block {
                 && plan.approvals.len().max(plan.acceptances.len()) <= Committee::MAX_SIZE
         };
         self.bundles.len() <= BLOCK_BUNDLES
-            && !self.bundles.iter().any(|name| name.lane.is_bulk())
             && self.recovery_nonces.len() <= BLOCK_RECOVERY_NONCES
             && self.tc.as_ref().is_none_or(|tc| tc.timeouts.len() == tc.signers.len())
             && self.plan.as_deref().is_none_or(is_bounded)

@@ -10,7 +10,7 @@ use larkspur_proof::{
 };
 
 use crate::{
-    Lane, Load, Manifest, Statement,
+    Load, Manifest, Statement,
     bundle_version::Version,
     manifest::{TOO_LARGE, read_bounded},
     rules::BLOCK_BUNDLES,
@@ -47,8 +47,8 @@ impl Cursor {
 /// How blocks and acknowledgements name a bundle.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct BundleRef {
-    /// Its lane, and so whose bundle it is.
-    pub lane: Lane,
+    /// Whose bundle it is.
+    pub lane: MemberId,
     /// Its place in that lane.
     pub cursor: Cursor,
     /// Covers all of it, the member's signature too.
@@ -74,12 +74,11 @@ impl Bundle {
 
     /// Packs transactions that fit [`Load::BUNDLE_LIMIT`]. It keeps none of their buffers alive.
     pub fn new(
-        lane: impl Into<Lane>,
+        lane: MemberId,
         cursor: Cursor,
         transactions: &[Transaction],
         sign: impl FnOnce(Statement) -> Signature,
     ) -> Self {
-        let lane = lane.into();
         let size: usize = transactions.iter().map(|tx| tx.bytes().len()).sum();
         let mut bytes = Vec::with_capacity(size + Self::OVERHEAD_BYTES);
         lane.write(&mut bytes);
@@ -155,7 +154,7 @@ impl Codec for Bundle {
 
     fn read(input: &mut Bytes) -> Result<Self, Error> {
         let mut bytes = input.clone();
-        let (lane, cursor) = (Lane::read(input)?, Cursor::read(input)?);
+        let (lane, cursor) = (MemberId::read(input)?, Cursor::read(input)?);
         let version = Version::read(input)?;
         let (transactions, signature) = (read_bounded(input)?, Signature::read(input)?);
         bytes.truncate(bytes.len() - input.len());
@@ -193,16 +192,6 @@ mod tests {
             let name = Bundle::from_bytes(bytes).map(|it| it.name().digest);
             assert_ne!(name, Ok(bundle.name().digest), "byte {at}");
         }
-    }
-
-    #[test]
-    fn a_signature_for_one_of_a_members_lanes_does_not_cover_the_other() {
-        let [light, bulk] = [Lane::light, Lane::bulk].map(|lane| {
-            Bundle::new(lane(MemberId(2)), Cursor::default(), &[], |_| Signature([5; _]))
-        });
-        assert_eq!(light.authorship().0, bulk.authorship().0);
-        assert_ne!(light.authorship().1, bulk.authorship().1);
-        assert_eq!(Bundle::from_bytes(bulk.bytes().clone()).unwrap(), bulk);
     }
 
     /// Otherwise whoever relays a bundle could have it sequenced by an older version's rules.

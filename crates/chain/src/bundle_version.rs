@@ -5,11 +5,11 @@
 
 use bytes::Bytes;
 use larkspur_proof::{
-    Digest, Domain, Error, Hasher, Signature, Transaction,
+    Digest, Domain, Error, Hasher, MemberId, Signature, Transaction,
     codec::{self, Codec},
 };
 
-use crate::{Cursor, Lane};
+use crate::Cursor;
 
 /// It follows the cursor in a bundle's encoding.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -29,7 +29,7 @@ impl Version {
     /// what the manifest lists of those.
     pub fn contents_digest(
         self,
-        (lane, cursor): (Lane, Cursor),
+        (lane, cursor): (MemberId, Cursor),
         listing: &impl Codec,
         transactions: &[Transaction],
     ) -> Digest {

@@ -79,7 +79,6 @@ impl Checkpoint {
         }
         // The origin (N7): lanes start afresh.
         state.cursors = vec![Cursor::default(); committee.size()];
-        state.bulk_cursors = state.cursors.clone();
         if header.closes_epoch() {
             state.ballot = Ballot::origin(header);
         }
@@ -139,11 +138,9 @@ mod tests {
     fn the_largest_checkpoint_fits_in_a_batch() {
         let fixture = Fixture::new(100);
         let nonce = RecoveryNonce { member: MemberId(0), nonce: 0 };
-        let mut state = ChainState::genesis(&fixture.committee);
-        state.bulk_cursors.fill(Cursor::default().next());
         let checkpoint = Checkpoint {
             tc: Some(Arc::new(fixture.tc(View(1), Rank::default(), 0..100))),
-            state: Arc::new(state),
+            state: Arc::new(ChainState::genesis(&fixture.committee)),
             recovery_nonces: vec![nonce; BLOCK_RECOVERY_NONCES],
             history: History::default(),
             earlier_expiry_ms: 0,

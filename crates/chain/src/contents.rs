@@ -131,7 +131,7 @@ impl Contents {
     pub fn is_checkable(&self, lanes: MemberSet) -> bool {
         let mut named = self.block.bundles.iter().zip(&self.places);
         self.is_derivable()
-            && named.all(|(it, at)| at.bundle().is_some() || !lanes.contains(it.lane.member()))
+            && named.all(|(it, at)| at.bundle().is_some() || !lanes.contains(it.lane))
     }
 
     /// Whether it can be stored and served too: every bundle is here.

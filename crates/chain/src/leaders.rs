@@ -20,15 +20,14 @@ pub fn leader(committee: &Committee, view: View) -> MemberId {
 /// The lane order (B2): a block lists every lane's first bundle, then every lane's second, and so
 /// on. Each pass starts at the lane whose number is the height modulo n. So a leader chooses how
 /// far each lane goes, and nothing about the order. Each lane's own bundles keep their order.
-/// All light lanes come before any bulk lane.
 pub fn interleave(committee: &Committee, height: Height, bundles: &[BundleRef]) -> Vec<BundleRef> {
     let size = committee.size();
     let first_lane = (height.0 % size as u64) as usize;
     let mut passes = [0usize; 1 << u8::BITS];
     let with_place = |bundle: &BundleRef| {
-        let (lane, pass) = (bundle.lane, &mut passes[usize::from(bundle.lane.0)]);
-        *pass += 1;
-        ((lane.is_bulk(), *pass, (lane.member().index() + size - first_lane) % size), *bundle)
+        let lane = bundle.lane.index();
+        passes[lane] += 1;
+        ((passes[lane], (lane + size - first_lane) % size), *bundle)
     };
     let mut placed: Vec<_> = bundles.iter().map(with_place).collect();
     placed.sort_by_key(|(place, _)| *place);
@@ -40,7 +39,7 @@ mod tests {
     use larkspur_proof::{MemberSet, fixtures::Fixture};
 
     use super::*;
-    use crate::{Block, ChainState, Cursor, Lane};
+    use crate::{Block, ChainState, Cursor};
 
     #[test]
     fn ten_who_lead_in_a_row_once_do_not_do_so_again() {
@@ -58,9 +57,9 @@ mod tests {
     fn a_block_is_valid_in_only_one_order() {
         let committee = &Fixture::new(4).committee;
         let genesis = ChainState::genesis(committee);
-        let is_valid = |order: [(u8, u64); 6]| {
+        let is_valid = |order: [(u8, u64); 4]| {
             let name = |(lane, sequence)| BundleRef {
-                lane: Lane(lane),
+                lane: MemberId(lane),
                 cursor: Cursor { incarnation: 0, sequence },
                 ..BundleRef::default()
             };
@@ -77,9 +76,9 @@ mod tests {
             };
             genesis.after(committee, &block).is_some()
         };
-        let right = [(1, 0), (3, 0), (0, 0), (3, 1), (128 + 1, 0), (128, 0)];
+        let right = [(1, 0), (3, 0), (0, 0), (3, 1)];
         assert!(is_valid(right));
-        for (a, b) in (0..6).flat_map(|b| (0..b).map(move |a| (a, b))) {
+        for (a, b) in [(0, 1), (0, 2), (0, 3), (1, 2), (1, 3), (2, 3)] {
             let mut swapped = right;
             swapped.swap(a, b);
             assert!(!is_valid(swapped), "{swapped:?}");

@@ -8,7 +8,7 @@ use larkspur_proof::{
     codec_of_fields, merkle,
 };
 
-use crate::{BundleRef, Cursor, Lane, Load, Statement, bundle_version::Version, hashing::hash_all};
+use crate::{BundleRef, Cursor, Load, Statement, bundle_version::Version, hashing::hash_all};
 
 pub(crate) const TOO_LARGE: Error = Error::Malformed("the bundle is too large");
 
@@ -170,7 +170,7 @@ impl Manifest {
     /// That of a bundle of these transactions. `sign` is given what the lane's member signs.
     pub(crate) fn of(
         version: Version,
-        place: (Lane, Cursor),
+        place: (MemberId, Cursor),
         transactions: &[Transaction],
         sign: impl FnOnce(Statement) -> Signature,
     ) -> Self {
@@ -181,7 +181,7 @@ impl Manifest {
 
     fn signed(
         version: Version,
-        (lane, cursor): (Lane, Cursor),
+        (lane, cursor): (MemberId, Cursor),
         listing: Listing,
         (contents, signature): (Digest, Signature),
     ) -> Self {
@@ -199,7 +199,7 @@ impl Manifest {
 
     /// Who must have signed what, for this to be a manifest of its lane.
     pub fn authorship(&self) -> (MemberId, Statement, Signature) {
-        (self.name.lane.member(), Statement::Bundle(self.contents), self.signature)
+        (self.name.lane, Statement::Bundle(self.contents), self.signature)
     }
 
     /// Whether its bundle is of the version that members make (S7). Only such a manifest can be sent.

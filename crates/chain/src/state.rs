@@ -2,12 +2,11 @@
 
 use bytes::Bytes;
 use larkspur_proof::{
-    Committee, Digest, Error, Height, Round, Tc,
-    codec::{self, Codec},
+    Committee, Digest, Error, Height, MemberId, Round, Tc, codec::Codec, codec_of_fields,
 };
 
 use crate::{
-    Ballot, Block, Cursor, Lane, interleave,
+    Ballot, Block, Cursor, interleave,
     rules::{VIEW_BLOCKS, max_skipped_views},
 };
 
@@ -28,65 +27,36 @@ pub struct ChainState {
     pub closed_ms: u64,
     /// The last height that it settled.
     pub settled_height: Height,
-    /// Where each member's light lane goes on.
+    /// Where each lane goes on.
     pub cursors: Vec<Cursor>,
-    /// Where its bulk lane does.
-    pub bulk_cursors: Vec<Cursor>,
     /// Whether this block or an ancestor closes the epoch.
     pub closing: Closing,
 }
 
-/// The bit in the count of the light lanes' cursors which says that as many bulk lanes' follow.
-const HAS_BULK: u32 = 1 << 31;
-
-/// Bulk lanes are left out while all are at their start. A block without them thus has the header that
-/// version 10 of the protocol gave it, and for which a member may have signed before its upgrade (S7).
-impl Codec for ChainState {
-    fn write(&self, out: &mut Vec<u8>) {
-        self.ballot.write(out);
-        self.view_blocks.write(out);
-        self.log_time_ms.write(out);
-        self.round.write(out);
-        self.inbox.write(out);
-        self.closed_ms.write(out);
-        self.settled_height.write(out);
-        let has_bulk = self.has_bulk();
-        (codec::length(self.cursors.len()) | if has_bulk { HAS_BULK } else { 0 }).write(out);
-        let bulk = self.bulk_cursors.iter().filter(|_| has_bulk);
-        self.cursors.iter().chain(bulk).for_each(|cursor| cursor.write(out));
-    }
-
-    fn read(input: &mut Bytes) -> Result<Self, Error> {
-        let mut state = Self {
-            ballot: Codec::read(input)?,
-            view_blocks: Codec::read(input)?,
-            log_time_ms: Codec::read(input)?,
-            round: Codec::read(input)?,
-            inbox: Codec::read(input)?,
-            closed_ms: Codec::read(input)?,
-            settled_height: Codec::read(input)?,
-            cursors: Vec::new(),
-            bulk_cursors: Vec::new(),
-            closing: Closing::default(),
-        };
-        let count = u32::read(input)?;
-        let mut read = || Result::from_iter((0..count & !HAS_BULK).map(|_| Cursor::read(input)));
-        state.cursors = read()?;
-        state.bulk_cursors = match count & HAS_BULK {
-            0 => vec![Cursor::default(); state.cursors.len()],
-            _ => read()?,
-        };
-        if state.has_bulk() != (count & HAS_BULK != 0) {
-            return Err(Error::Malformed("a state lists bulk lanes that are all at their start"));
-        }
-        Ok(state)
-    }
-}
+codec_of_fields!(ChainState {
+    ballot,
+    view_blocks,
+    log_time_ms,
+    round,
+    inbox,
+    closed_ms,
+    settled_height,
+    cursors,
+    closing
+});
 
 /// The next committee's fingerprint, once a chain has a closing block. It takes no bytes in a
 /// checkpoint, as the header has it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Closing(pub(crate) Digest);
+
+impl Codec for Closing {
+    fn write(&self, _: &mut Vec<u8>) {}
+
+    fn read(_: &mut Bytes) -> Result<Self, Error> {
+        Ok(Self::default())
+    }
+}
 
 impl ChainState {
     /// The state before the first block.
@@ -100,19 +70,13 @@ impl ChainState {
             closed_ms: 0,
             settled_height: Height(0),
             cursors: vec![Cursor::default(); committee.size()],
-            bulk_cursors: vec![Cursor::default(); committee.size()],
             closing: Closing::default(),
         }
     }
 
     /// Where a lane goes on, if the committee has it.
-    pub fn cursor(&self, lane: Lane) -> Option<Cursor> {
-        let cursors = if lane.is_bulk() { &self.bulk_cursors } else { &self.cursors };
-        cursors.get(lane.member().index()).copied()
-    }
-
-    fn has_bulk(&self) -> bool {
-        self.bulk_cursors.iter().any(|&cursor| cursor != Cursor::default())
+    pub fn cursor(&self, lane: MemberId) -> Option<Cursor> {
+        self.cursors.get(lane.index()).copied()
     }
 
     /// Whether the chain has a closing block, so that no later block becomes a batch (N2).
@@ -165,9 +129,7 @@ impl ChainState {
 
         // Lane continuity (B4): each lane goes on where it left off.
         for bundle in &block.bundles {
-            let cursors =
-                if bundle.lane.is_bulk() { &mut state.bulk_cursors } else { &mut state.cursors };
-            let cursor = cursors.get_mut(bundle.lane.member().index())?;
+            let cursor = state.cursors.get_mut(bundle.lane.index())?;
             *cursor = cursor.admits(bundle.cursor).then(|| bundle.cursor.next())?;
         }
 
@@ -188,50 +150,9 @@ impl ChainState {
 mod tests {
     use std::sync::Arc;
 
-    use larkspur_proof::{MemberId, Rank, View, fixtures::Fixture};
+    use larkspur_proof::{Rank, View, fixtures::Fixture};
 
     use super::*;
-    use crate::BundleRef;
-
-    fn block_with(lanes: &[Lane]) -> Block {
-        Block {
-            view: View(1),
-            parent: Ballot::GENESIS.block,
-            views_ended: 0,
-            log_time_ms: 1,
-            round: None,
-            bundles: lanes.iter().map(|&lane| BundleRef { lane, ..BundleRef::default() }).collect(),
-            recovery_nonces: Vec::new(),
-            tc: None,
-            plan: None,
-        }
-    }
-
-    #[test]
-    fn a_state_has_one_encoding_which_lists_bulk_lanes_only_once_one_has_moved() {
-        let committee = &Fixture::new(4).committee;
-        let (light, bulk) = (Lane::light(MemberId(2)), Lane::bulk(MemberId(2)));
-        let after = |lane| ChainState::genesis(committee).after(committee, &block_with(&[lane]));
-        let (short, long) = (after(light).unwrap(), after(bulk).unwrap());
-        let (start, next) = (Some(Cursor::default()), Some(Cursor::default().next()));
-        assert_eq!([short.cursor(light), short.cursor(bulk)], [next, start]);
-        assert_eq!([long.cursor(light), long.cursor(bulk)], [start, next]);
-        assert_eq!(after(Lane::bulk(MemberId(4))), None);
-
-        let cursors = short.cursors.to_bytes();
-        assert!(short.to_bytes().ends_with(&cursors));
-        assert_eq!(ChainState::from_bytes(short.to_bytes()), Ok(short.clone()));
-        assert_eq!(ChainState::from_bytes(long.to_bytes()), Ok(long));
-        let mut padded = [short.to_bytes(), vec![0; cursors.len() - 4]].concat();
-        padded[short.to_bytes().len() - cursors.len()] |= 0x80;
-        assert!(ChainState::from_bytes(padded).is_err());
-    }
-
-    #[test]
-    fn no_block_may_name_a_bulk_lane() {
-        assert!(block_with(&[Lane::light(MemberId(2))]).is_within_limits());
-        assert!(!block_with(&[Lane::bulk(MemberId(2))]).is_within_limits());
-    }
 
     #[test]
     fn a_block_has_a_tc_exactly_if_its_view_needs_one() {

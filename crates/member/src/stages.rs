@@ -176,7 +176,7 @@ impl State {
     /// A bundle is proposed again only if its first block was abandoned, so later marks start anew.
     fn proposed(&mut self, me: MemberId, block: &Block, now: Instant) {
         let ours: Vec<_> =
-            block.bundles.iter().filter(|it| it.lane.member() == me).map(|it| it.digest).collect();
+            block.bundles.iter().filter(|it| it.lane == me).map(|it| it.digest).collect();
         if ours.is_empty() {
             return;
         }

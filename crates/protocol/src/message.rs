@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use larkspur_chain::{
-    Block, BlockId, Bundle, BundleRef, Cursor, Lane, Manifest, PartialBatch, Rank, View, WholePart,
+    Block, BlockId, Bundle, BundleRef, Cursor, Manifest, PartialBatch, Rank, View, WholePart,
 };
 use larkspur_proof::{
     Batch, CertifiedHeader, ClosingProof, Digest, Error, Height, Inbox, MemberSet, Round, Share,
@@ -102,8 +102,8 @@ messages! {
     1 [LARGE_BYTES] => Bundle(bundle: Arc<Bundle>),
     /// The leader's next block, and its proofs.
     2 [CLOSING_BYTES] => Proposal(block: Arc<Block>, progress: Progress),
-    /// See [`LaneClaim`].
-    6 => Claim(block: BlockId, claim: LaneClaim),
+    /// "I have checked every client's signature of these lanes in this block, and all are good" (K2).
+    6 => Claim(block: BlockId, lanes: MemberSet),
     /// "Please commit this recovery nonce of mine."
     8 => RecoveryNonce(nonce: u128),
     /// "Are you there?"
@@ -144,11 +144,11 @@ messages! {
     26 => RoundsHeld(through: Round),
     /// "Before my start with this nonce, no block above this rank had a QC" (R13).
     27 => Started(nonce: u128, highest_voted: Rank),
-    /// "I have sent you the bundles at these cursors of this lane of mine, and you have not acknowledged them" (L4).
+    /// "I have sent you the bundles at these cursors of my lane, and you have not acknowledged them" (L4).
     /// It travels behind them. The answer repeats the number.
-    28 => Unacknowledged(lane: Lane, attempt: u64, cursors: Vec<Cursor>),
+    28 => Unacknowledged(attempt: u64, cursors: Vec<Cursor>),
     /// "These of them have not come."
-    29 => Lost(lane: Lane, attempt: u64, cursors: Vec<Cursor>),
+    29 => Lost(attempt: u64, cursors: Vec<Cursor>),
     /// "What time is it?" The number is the sender's steady clock.
     30 => TimeRequest(asked_ms: u64),
     /// That number, the sender's own wall clock (with the top bit set if it is unconfirmed, T5), and
@@ -162,7 +162,7 @@ messages! {
     38 => FinalWanted,
     /// "This epoch has closed, and I have left it" (N5).
     40 [CLOSING_BYTES] => Closed(proof: ClosingProof),
-    /// The manifest of the next bundle of the sender's bulk lane. No member sends this or the next yet.
+    /// The manifest of the next bundle of the sender's lane. No member sends this or the next yet.
     41 => Manifest(manifest: Arc<Manifest>),
     /// The manifest of a bundle that was asked for, and the block of the request.
     42 => FetchedManifest(block: Option<BlockId>, manifest: Arc<Manifest>),
@@ -176,7 +176,7 @@ messages! {
     46 => PartsRequest(height: Height, numbers: Vec<u32>),
     /// One of them.
     47 [LARGE_BYTES] => Part(height: Height, part: WholePart),
-    /// "Only these members get the payloads of my bulk lane." No member uses that lane yet.
+    /// "Only these members get the payloads of my lane." No member says this yet.
     50 => Holders(holders: MemberSet),
 }
 
@@ -232,32 +232,12 @@ impl Message {
     }
 }
 
-/// What a member vouches for in a block. Each set has the members whose lanes are meant.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct LaneClaim {
-    /// "I have checked every client's signature of these light lanes, and all are good" (K2).
-    pub good_light: MemberSet,
-    /// The same for bulk lanes, which no block names yet.
-    pub good_bulk: MemberSet,
-    /// "I have the payloads of these bulk lanes on disk."
-    pub synced_bulk: MemberSet,
-}
-
-codec_of_fields!(LaneClaim { good_light, good_bulk, synced_bulk });
-
-impl LaneClaim {
-    /// The claim that these members' light lanes are good.
-    pub fn of_light(good_light: MemberSet) -> Self {
-        Self { good_light, ..Self::default() }
-    }
-}
-
 /// What a member has to add about the bundles that it knows of.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Acknowledgements {
     /// "These came from their own members, and I will keep them until my log passes them" (L4).
     pub held: Vec<BundleRef>,
-    /// The same of bulk bundles of which the sender has only the manifest. No member says this yet.
+    /// The same of bundles of which the sender has only the manifest. No member says this yet.
     pub manifests: Vec<BundleRef>,
     /// "A quorum acknowledged these half a deadline ago, and they are not committed" (L5).
     pub overdue: Vec<BundleRef>,

@@ -72,13 +72,13 @@ impl Finding {
 pub(crate) fn record(node: &mut Node, finding_of: impl Fn(&BundleRef) -> Option<Finding>) {
     let lanes = node.block().lanes();
     let (mut good, mut bad) = (lanes, MemberSet::default());
-    for name in node.block().bundles.iter().filter(|name| lanes.contains(name.lane.member())) {
+    for name in node.block().bundles.iter().filter(|name| lanes.contains(name.lane)) {
         let is_good = finding_of(name).filter(|it| it.name == *name).map(|it| it.is_good);
         if is_good != Some(true) {
-            good.remove(name.lane.member());
+            good.remove(name.lane);
         }
         if is_good == Some(false) {
-            bad.insert(name.lane.member());
+            bad.insert(name.lane);
         }
     }
     node.good_lanes.0 |= good.0;

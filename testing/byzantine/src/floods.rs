@@ -7,8 +7,8 @@ use larkspur_proof::{
     Committee, Digest, Height, MemberId, Transaction, TransactionDraft, Via, codec::Codec,
 };
 use larkspur_protocol::{
-    Acknowledgements, Block, BlockId, Bundle, BundleRef, Cursor, Event, Keys, LaneClaim, Load,
-    Message, Now, Progress, Qc, Rank, Sign, Statement, Status,
+    Acknowledgements, Block, BlockId, Bundle, BundleRef, Cursor, Event, Keys, Load, Message, Now,
+    Progress, Qc, Rank, Sign, Statement, Status,
 };
 
 use crate::{engine::TICK_MS, well_signed};
@@ -117,10 +117,9 @@ impl Flooder {
             1 => Message::Complaint(Default::default()),
             2 => Message::RecoveryNonce(rand::random()),
             3 => Message::OrderVote(Rank { view: status.view, height }),
-            _ => Message::Claim(
-                BlockId { height, digest: Digest(rand::random()) },
-                LaneClaim::of_light(status.connected),
-            ),
+            _ => {
+                Message::Claim(BlockId { height, digest: Digest(rand::random()) }, status.connected)
+            }
         }
     }
 
@@ -128,7 +127,7 @@ impl Flooder {
     fn made_up_names(&self) -> Vec<BundleRef> {
         let name = |member: MemberId| {
             let cursor = Cursor { incarnation: u64::MAX, sequence: rand::random() };
-            BundleRef { lane: member.into(), cursor, ..BundleRef::default() }
+            BundleRef { lane: member, cursor, ..BundleRef::default() }
         };
         let lanes = Vec::from_iter(self.committee.ids()).into_iter().cycle();
         lanes.take(Acknowledgements::MAX_NAMES).map(name).collect()

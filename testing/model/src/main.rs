@@ -9,7 +9,6 @@ use larkspur_model::{
     evidence::Blame,
     lanes::Lanes,
     segments::Segments,
-    verdicts::Verdicts,
     voting::{Starts, Voting},
 };
 
@@ -35,8 +34,6 @@ enum Model {
     Segments(Segments),
     /// Planned rules for voting without payloads, with lost disks in turn.
     Lanes(Lanes),
-    /// Planned rules by which acknowledgements give the verdict on clients' signatures.
-    Verdicts(Verdicts),
     /// The rules that close an epoch, with a Byzantine leader.
     Closing(Closing),
     /// The rules for entering the next, with crashes and a lost disk.
@@ -51,7 +48,6 @@ fn main() -> ExitCode {
         Model::Evidence(blame) => blame.explore(threads),
         Model::Segments(segments) => segments.explore(threads),
         Model::Lanes(lanes) => lanes.explore(threads),
-        Model::Verdicts(verdicts) => verdicts.explore(threads),
         Model::Closing(closing) => closing.explore(threads),
         Model::Entering(entering) => entering.explore(threads),
     };

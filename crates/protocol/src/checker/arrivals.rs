@@ -32,7 +32,7 @@ impl Arrivals {
 
     pub fn on_committed(&mut self, bundles: &[BundleRef]) {
         for name in bundles {
-            let advanced = &mut self.advanced[name.lane.member().index()];
+            let advanced = &mut self.advanced[name.lane.index()];
             *advanced = advanced.saturating_sub(name.load.transactions);
         }
     }
@@ -43,7 +43,7 @@ impl Arrivals {
 
     pub fn on_started(&mut self, bundles: &[Arc<Bundle>]) {
         for name in bundles.iter().map(|bundle| bundle.name()) {
-            self.advanced[name.lane.member().index()] += name.load.transactions;
+            self.advanced[name.lane.index()] += name.load.transactions;
         }
     }
 

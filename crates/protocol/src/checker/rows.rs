@@ -28,7 +28,7 @@ impl Dominant {
     pub fn in_block(block: &Block, size: usize) -> Self {
         let mut parts = vec![0; size];
         for name in &block.bundles {
-            parts[name.lane.member().index()] += name.load.transactions;
+            parts[name.lane.index()] += name.load.transactions;
         }
         let all = block.load().transactions;
         let least = DOMINANT_SIGNATURES.max((all / 3).min(4 * all / size));

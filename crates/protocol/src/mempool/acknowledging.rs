@@ -1,6 +1,6 @@
 //! What members tell each other about bundles: acknowledgements (L4) and reports (L5).
 
-use larkspur_chain::{BundleRef, Cursor, Lane};
+use larkspur_chain::{BundleRef, Cursor};
 use larkspur_proof::MemberId;
 use larkspur_safety::Safety;
 
@@ -29,7 +29,7 @@ impl Mempool {
         for name in held.into_iter().filter(|name| is_unsequenced(safety, name)) {
             let lane = &mut self.pool[name.lane];
             if lane.availability.add(from, Word::Acknowledgement, name, now_ms)
-                && name.lane.member() == cx.me
+                && name.lane == cx.me
                 && let Some(sent_ms) = lane.arrived_ms(&name)
             {
                 self.queueing.on_acknowledged(from, now_ms - sent_ms, now_ms);
@@ -114,26 +114,18 @@ impl Mempool {
         cx: &mut Context,
         safety: &Safety,
         from: MemberId,
-        (lane, attempt, mut cursors): (Lane, u64, Vec<Cursor>),
+        (attempt, mut cursors): (u64, Vec<Cursor>),
     ) {
-        let Some(pooled) = self.pool.get(lane).filter(|_| lane.member() == from) else { return };
-        let sequenced = &safety.tree().root().cursors;
+        let (pooled, sequenced) = (&self.pool[from], &safety.tree().root().cursors);
         cursors.retain(|&cursor| cursor >= sequenced[from.index()] && !pooled.has_received(cursor));
         if !cursors.is_empty() && !is_far_behind(safety) {
-            cx.outbox.send(Recipient::One(from), NonVoting::Lost(lane, attempt, cursors));
+            cx.outbox.send(Recipient::One(from), NonVoting::Lost(attempt, cursors));
         }
     }
 
     /// A peer answers that these of this member's bundles have not come.
-    pub fn on_lost(
-        &mut self,
-        cx: &mut Context,
-        from: MemberId,
-        (lane, attempt, cursors): (Lane, u64, &[Cursor]),
-    ) {
-        if lane == Lane::light(cx.me) {
-            self.retransmission.on_lost(cx, &self.lane, from, (attempt, cursors));
-        }
+    pub fn on_lost(&mut self, cx: &mut Context, from: MemberId, answer: (u64, &[Cursor])) {
+        self.retransmission.on_lost(cx, &self.lane, from, answer);
     }
 }
 

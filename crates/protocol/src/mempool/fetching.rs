@@ -30,8 +30,7 @@ impl Mempool {
 
     /// Whether a missing bundle may yet come over its lane's own connection, where bundles keep their order.
     pub fn may_be_on_its_way(&self, cx: &Context, name: &BundleRef) -> bool {
-        name.cursor >= self.pool[name.lane].awaited_cursor()
-            && cx.peers.heard().contains(name.lane.member())
+        name.cursor >= self.pool[name.lane].awaited_cursor() && cx.peers.heard().contains(name.lane)
     }
 
     /// The members that have acknowledged it.
@@ -51,7 +50,7 @@ impl Mempool {
         let is_passed_over = name.cursor < self.pool[name.lane].awaited_cursor();
         let working = || cx.peers.heard().iter().filter(|&peer| cx.is_working(peer)).count();
         let is_urgent = is_passed_over && working() < cx.committee.quorum();
-        if is_urgent || cx.peers.is_silent(name.lane.member()) { 0 } else { self.patience_ms(cx) }
+        if is_urgent || cx.peers.is_silent(name.lane) { 0 } else { self.patience_ms(cx) }
     }
 
     /// Whether a missing bundle may, for that reason, still be queued on its lane's connection (R11).
@@ -67,7 +66,7 @@ impl Mempool {
     pub fn on_fetched(&mut self, cx: &Context, bundle: &Arc<Bundle>) {
         let lane = bundle.name().lane;
         // In its own lane, a member's acknowledgement shows that it has sent the bundle to all (L5).
-        if self.pool[lane].availability.keep(bundle) && lane.member() != cx.me {
+        if self.pool[lane].availability.keep(bundle) && lane != cx.me {
             self.say(cx, Word::Acknowledgement, *bundle.name());
         }
     }

@@ -5,7 +5,7 @@ use std::{
     sync::Arc,
 };
 
-use larkspur_chain::{Bundle, BundleRef, Cursor, Lane, Load};
+use larkspur_chain::{Bundle, BundleRef, Cursor, Load};
 use larkspur_proof::{Committee, MemberId};
 
 use super::{
@@ -93,7 +93,7 @@ impl PooledLane {
 }
 
 pub struct Pool {
-    /// The light lanes, by member. No member sends or acknowledges a bulk bundle yet.
+    /// By member.
     pub lanes: Vec<PooledLane>,
     /// For each of a lane's two queues.
     limit: Load,
@@ -115,14 +115,14 @@ impl Pool {
     }
 
     /// A lane, if it is one of those here.
-    pub fn get(&self, lane: Lane) -> Option<&PooledLane> {
-        self.lanes.get(usize::from(lane.0))
+    pub fn get(&self, lane: MemberId) -> Option<&PooledLane> {
+        self.lanes.get(lane.index())
     }
 
     /// Adds an unsequenced bundle that came from its own member.
     pub fn insert(&mut self, bundle: Arc<Bundle>, now_ms: u64) {
         let BundleRef { lane, cursor, .. } = *bundle.name();
-        let PooledLane { waiting, acknowledged, .. } = &mut self.lanes[lane.member().index()];
+        let PooledLane { waiting, acknowledged, .. } = &mut self.lanes[lane.index()];
         // Its member has restarted, and nobody is waiting for the old incarnation any more.
         waiting.drop_while(|at| at.incarnation != cursor.incarnation);
         if acknowledged.at(cursor).is_none() {
@@ -175,17 +175,17 @@ impl Pool {
     }
 }
 
-impl Index<Lane> for Pool {
+impl Index<MemberId> for Pool {
     type Output = PooledLane;
 
-    fn index(&self, lane: Lane) -> &PooledLane {
-        &self.lanes[usize::from(lane.0)]
+    fn index(&self, lane: MemberId) -> &PooledLane {
+        &self.lanes[lane.index()]
     }
 }
 
-impl IndexMut<Lane> for Pool {
-    fn index_mut(&mut self, lane: Lane) -> &mut PooledLane {
-        &mut self.lanes[usize::from(lane.0)]
+impl IndexMut<MemberId> for Pool {
+    fn index_mut(&mut self, lane: MemberId) -> &mut PooledLane {
+        &mut self.lanes[lane.index()]
     }
 }
 

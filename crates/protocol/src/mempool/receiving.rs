@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use larkspur_chain::{Bundle, BundleRef, Cursor, Lane};
+use larkspur_chain::{Bundle, BundleRef, Cursor};
 use larkspur_proof::{MemberId, MemberSet};
 use larkspur_safety::{Misbehaviour, Safety};
 
@@ -73,7 +73,7 @@ impl Mempool {
     ) {
         // Only the first bundle of an incarnation may be empty (L1).
         let BundleRef { lane, cursor, load, .. } = *bundle.name();
-        if lane != Lane::light(from) || (load.transactions == 0 && cursor.sequence > 0) {
+        if lane != from || (load.transactions == 0 && cursor.sequence > 0) {
             return cx.blame(Misbehaviour::by(from, "an empty bundle, or one of another lane"));
         }
         if !bundle.manifest().is_current() {

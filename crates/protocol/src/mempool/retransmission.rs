@@ -4,7 +4,7 @@
 //! would lengthen. So the member asks. Its question travels behind the bundles on their connection,
 //! so whatever has not come by then is lost, and only that is sent again.
 
-use larkspur_chain::{Cursor, Lane};
+use larkspur_chain::Cursor;
 use larkspur_proof::MemberId;
 
 use super::{lane::OwnLane, pool::PooledLane};
@@ -43,10 +43,7 @@ impl Retransmission {
             let (peer, cursors) =
                 (&mut self.peers[to.index()], Vec::from_iter(names.map(|it| it.cursor)));
             peer.asked_through = cursors.last().copied();
-            cx.outbox.send(
-                Recipient::One(to),
-                NonVoting::Unacknowledged(Lane::light(cx.me), peer.attempt, cursors),
-            );
+            cx.outbox.send(Recipient::One(to), NonVoting::Unacknowledged(peer.attempt, cursors));
         }
     }
 

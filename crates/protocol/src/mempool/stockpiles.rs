@@ -86,7 +86,7 @@ impl Budget {
         let blocks = safety.tree().ancestry(parent).take_while(|(id, _)| id.height > committed);
         for (_, node) in Vec::from_iter(blocks).into_iter().rev() {
             for name in &node.block().bundles {
-                budget.take(&lanes[name.lane.member().index()], name);
+                budget.take(&lanes[name.lane.index()], name);
             }
         }
         budget
@@ -99,15 +99,14 @@ impl Budget {
     /// Whether a lane's next bundle may be proposed. It always may within the lane's first uncommitted
     /// turn, as the leader may owe that.
     pub fn allows(&self, lane: &PooledLane, name: &BundleRef) -> bool {
-        !self.uncommitted[name.lane.member().index()].is_a_turn()
-            || self.cost(lane, name) <= self.left_bytes
+        !self.uncommitted[name.lane.index()].is_a_turn() || self.cost(lane, name) <= self.left_bytes
     }
 
     /// Counts a lane's next bundle as proposed, and says whether it is scarce.
     pub fn take(&mut self, lane: &PooledLane, name: &BundleRef) -> bool {
         let cost = self.cost(lane, name);
         self.left_bytes = self.left_bytes.saturating_sub(cost);
-        let run = &mut self.uncommitted[name.lane.member().index()];
+        let run = &mut self.uncommitted[name.lane.index()];
         *run = run.with(name.load);
         cost > 0
     }

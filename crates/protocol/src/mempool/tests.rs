@@ -1,8 +1,8 @@
 use std::collections::BTreeSet;
 
-use larkspur_chain::{ChainState, Checkpoint, Cursor, Lane};
+use larkspur_chain::{ChainState, Checkpoint, Cursor};
 use larkspur_proof::{
-    Digest, Entries, Signature, Transaction, codec::Codec, fixtures::Fixture, merkle::History,
+    Digest, Entries, Transaction, codec::Codec, fixtures::Fixture, merkle::History,
 };
 
 use super::*;
@@ -60,7 +60,7 @@ fn a_bundle_becomes_due_although_a_later_incarnation_of_its_lane_never_does() {
     let mut member = Member::leader_of(1);
     let peers = Vec::from_iter(member.cx.committee.ids().filter(|&it| it != member.cx.me));
     let [new, old] = [1, 2].map(|incarnation| BundleRef {
-        lane: peers[0].into(),
+        lane: peers[0],
         cursor: Cursor { incarnation, sequence: 0 },
         ..BundleRef::default()
     });
@@ -82,7 +82,7 @@ fn a_members_bundle_from_before_its_restart_is_not_due_without_reports() {
     let mut member = Member::leader_of(1);
     let Member { cx, safety, mempool, .. } = &mut member;
     let cursor = Cursor { incarnation: 1, sequence: 0 };
-    let old = BundleRef { lane: cx.me.into(), cursor, ..BundleRef::default() };
+    let old = BundleRef { lane: cx.me, cursor, ..BundleRef::default() };
     for peer in cx.committee.ids().filter(|&it| it != cx.me).take(5) {
         let said = Acknowledgements { held: vec![old], ..Acknowledgements::default() };
         mempool.on_acknowledgements(cx, safety, peer, said);
@@ -266,8 +266,7 @@ fn only_lost_bundles_are_sent_again_and_only_once_for_each_question() {
             member.set_time(now_ms);
             member.mempool.repeat(&mut member.cx, 0);
         }
-        let lane = member.cx.me.into();
-        member.mempool.on_lost(&mut member.cx, peer, (lane, attempt, lost));
+        member.mempool.on_lost(&mut member.cx, peer, (attempt, lost));
         copies(&mut member)
     };
     // Before any question, and then in answer to one.
@@ -297,7 +296,7 @@ fn only_more_than_f_late_lanes_make_a_member_wait_longer_for_bundles() {
     for (lanes, patience_ms) in [(2, 0), (3, 200)] {
         let (mut member, peers) = with_large_round();
         let cursor = Cursor { incarnation: 1, sequence: 0 };
-        let name = |&id: &MemberId| BundleRef { lane: id.into(), cursor, ..BundleRef::default() };
+        let name = |&id: &MemberId| BundleRef { lane: id, cursor, ..BundleRef::default() };
         let held = Vec::from_iter(peers[..lanes].iter().map(name));
         for &peer in &peers[..5] {
             let said = Acknowledgements { held: held.clone(), ..Acknowledgements::default() };
@@ -314,7 +313,7 @@ fn only_more_than_f_late_lanes_make_a_member_wait_longer_for_bundles() {
 fn a_member_that_the_quorum_needs_does_not_wait_for_a_bundle_that_was_passed_over() {
     let ((mut member, peers), mut sender) = (with_large_round(), Member::leader_of(2));
     let cursor = Cursor { incarnation: 1, sequence: 0 };
-    let name = |&lane: &MemberId| BundleRef { lane: lane.into(), cursor, ..BundleRef::default() };
+    let name = |&lane: &MemberId| BundleRef { lane, cursor, ..BundleRef::default() };
     for &peer in &peers {
         let said =
             Acknowledgements { held: peers.iter().map(name).collect(), ..Default::default() };
@@ -368,7 +367,7 @@ fn receive(member: &mut Member, (view, sequence): (u64, u64), is_well_signed: bo
     *bytes.last_mut().unwrap() ^= u8::from(!is_well_signed);
     let bundle = Arc::new(Bundle::from_bytes(bytes).unwrap());
     let (Member { cx, safety, mempool, .. }, name) = (member, *bundle.name());
-    mempool.on_bundle(cx, safety, name.lane.member(), bundle);
+    mempool.on_bundle(cx, safety, name.lane, bundle);
     name
 }
 
@@ -405,7 +404,7 @@ fn a_bad_signature_in_a_batch_costs_only_its_sender() {
         Action::Blame(peer, _) => Some(peer),
         _ => None,
     });
-    assert_eq!(Vec::from_iter(blamed), [names[1].lane.member()]);
+    assert_eq!(Vec::from_iter(blamed), [names[1].lane]);
     let is_held = |name| member.mempool.bundle(&name).is_some();
     assert_eq!(names.map(is_held), [true, false, false, true]);
 }
@@ -428,31 +427,11 @@ fn a_leader_is_not_optimistic_about_the_bundle_of_a_member_that_has_gone_quiet()
         let leader = &mut Member::leader_of(1);
         leader.set_time(500);
         let name = receive(leader, (2, 0), true);
-        leader.cx.peers.hear(name.lane.member(), 500);
+        leader.cx.peers.hear(name.lane, 500);
         leader.set_time(500 + quiet_ms);
         let Member { cx, safety, mempool, .. } = leader;
         mempool.verify(cx, safety);
         mempool.review_window(cx, safety, 0, 0);
         assert_eq!(leader.propose().iter().any(|it| it.bundles == [name]), is_proposed);
     }
-}
-
-#[test]
-fn a_bulk_bundle_is_refused_and_nothing_that_is_said_of_a_bulk_lane_counts() {
-    let (mut member, peers) = with_large_round();
-    let Member { cx, safety, mempool, .. } = &mut member;
-    let (lane, cursor) = (Lane::bulk(peers[0]), Cursor { incarnation: 1, sequence: 0 });
-    let bundle = Arc::new(Bundle::new(lane, cursor, &[], |_| Signature([0; _])));
-    let names = vec![*bundle.name()];
-    for &peer in &peers {
-        let [held, manifests, overdue] = [(); 3].map(|()| names.clone());
-        let said = Acknowledgements { held, manifests, overdue, queue_ms: 0 };
-        mempool.on_acknowledgements(cx, safety, peer, said);
-        mempool.on_unacknowledged(cx, safety, peer, (lane, 0, vec![cursor]));
-        mempool.on_lost(cx, peer, (lane, 0, &[cursor]));
-    }
-    assert!(mempool.holders(&names[0]).is_empty() && cx.outbox.take().is_empty());
-    mempool.hold(cx, safety, unverified::Arrival { from: peers[0], bundle, at_ms: 0 });
-    assert!(mempool.bundle(&names[0]).is_none());
-    assert!(matches!(cx.outbox.take()[..], [Action::Blame(peer, _)] if peer == peers[0]));
 }

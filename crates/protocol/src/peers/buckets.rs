@@ -112,7 +112,7 @@ impl Buckets {
     /// Refunds a sequenced block's bundles to their lanes. Every peer may also have proposed,
     /// acknowledged, reported and asked for each of them, and have had to fetch half.
     pub fn on_sequenced(&mut self, names: &[BundleRef]) {
-        names.iter().for_each(|name| self.refund(name.lane.member(), name.load.bytes));
+        names.iter().for_each(|name| self.refund(name.lane, name.load.bytes));
         let bytes: usize = names.iter().map(|name| name.load.bytes.max(MESSAGE_TOKENS)).sum();
         self.refill(BLOCK_TOKENS + 4 * size_of_val(names) + bytes / LOG_BYTES_PER_TOKEN);
         self.refill_serving(bytes / 2);

@@ -315,8 +315,7 @@ impl Caller {
                 5 => safety.on_claim(choices.member(), id, lanes),
                 _ => {
                     let bundles = safety.tree().get(&id)?.contents().bundles();
-                    let bundles =
-                        bundles.filter(|it| lanes.contains(it.name().lane.member())).cloned();
+                    let bundles = bundles.filter(|it| lanes.contains(it.name().lane)).cloned();
                     let checked = Check::new(bundles.collect()).run(|_| !choices.one_in(2));
                     let findings = checked.findings();
                     safety.record_findings(id, |name| {

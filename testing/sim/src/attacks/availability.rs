@@ -102,7 +102,7 @@ impl Behavior for ScarceBundles {
             Event::Message(from, Message::Acknowledgements(said))
                 if context.honest.contains(*from) =>
             {
-                let own = said.held.iter().filter(|name| name.lane.member() == context.me);
+                let own = said.held.iter().filter(|name| name.lane == context.me);
                 let after = own.map(|name| name.cursor.next());
                 self.unacknowledged = after.fold(self.unacknowledged, Cursor::max);
             }
@@ -205,8 +205,7 @@ pub struct FalseAcknowledgements {
 impl Behavior for FalseAcknowledgements {
     fn on_event(&mut self, context: &mut Context, event: &Event) -> bool {
         if let Event::Message(_, Message::Acknowledgements(said)) = event {
-            let attackers =
-                said.held.iter().filter(|name| !context.honest.contains(name.lane.member()));
+            let attackers = said.held.iter().filter(|name| !context.honest.contains(name.lane));
             let news = Vec::from_iter(attackers.copied().filter(|it| self.vouched.insert(*it)));
             if !news.is_empty() {
                 context.broadcast(&Context::vouch_for(news));
@@ -221,7 +220,7 @@ impl Behavior for FalseAcknowledgements {
             let cursor = Cursor { incarnation: u64::MAX, sequence: 0 };
             let load = Load { transactions: 1, bytes: 200 };
             let made_up =
-                |id: MemberId| BundleRef { lane: id.into(), cursor, load, ..BundleRef::default() };
+                |id: MemberId| BundleRef { lane: id, cursor, load, ..BundleRef::default() };
             context.broadcast(&Context::vouch_for(context.committee.ids().map(made_up).collect()));
         }
     }

@@ -66,7 +66,7 @@ impl Behavior for CrossedAnswers {
                 None
             }
             Message::Proposal(block, progress) => {
-                if block.bundles.iter().any(|name| name.lane.member() == context.me) {
+                if block.bundles.iter().any(|name| name.lane == context.me) {
                     self.real.get_or_insert_with(|| Block::clone(block));
                 }
                 let Some(real) = &self.real else { return Some(sent) };

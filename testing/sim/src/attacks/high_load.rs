@@ -34,7 +34,7 @@ impl<B: Behavior> Behavior for AfterHighLoad<B> {
         if let Event::Message(from, Message::Acknowledgements(said)) = event
             && context.honest.contains(*from)
         {
-            let own = said.held.iter().filter(|name| name.lane.member() == context.me);
+            let own = said.held.iter().filter(|name| name.lane == context.me);
             self.unacknowledged =
                 own.map(|name| name.cursor.next()).fold(self.unacknowledged, Cursor::max);
         }

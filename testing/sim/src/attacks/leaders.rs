@@ -4,8 +4,8 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use larkspur_proof::{MemberId, MemberSet};
 use larkspur_protocol::{
-    Block, BlockId, Bundle, BundleRef, Cursor, Event, LaneClaim, Message, Progress, Qc, Rank,
-    Status, Tc, View, interleave,
+    Block, BlockId, Bundle, BundleRef, Cursor, Event, Message, Progress, Qc, Rank, Status, Tc,
+    View, interleave,
 };
 
 use super::{Behavior, Context};
@@ -158,11 +158,10 @@ impl Behavior for UnknownLane {
         const ONE_IN: u64 = 16;
         match sent {
             Message::Proposal(block, progress) if block.rank().height.0.is_multiple_of(ONE_IN) => {
-                let bundles =
-                    vec![BundleRef { lane: MemberId(127).into(), ..BundleRef::default() }];
+                let bundles = vec![BundleRef { lane: MemberId(127), ..BundleRef::default() }];
                 let forgery = Arc::new(Block { bundles, ..Block::clone(&block) });
                 context.messages.push((to, Message::Proposal(forgery.clone(), progress)));
-                Some(Message::Claim(forgery.id(), LaneClaim::of_light(MemberSet(u128::MAX))))
+                Some(Message::Claim(forgery.id(), MemberSet(u128::MAX)))
             }
             _ => Some(sent),
         }

@@ -39,8 +39,7 @@ impl Stockpile {
 impl Behavior for Stockpile {
     fn on_event(&mut self, context: &mut Context, event: &Event) -> bool {
         if let Event::Message(_, Message::Acknowledgements(said)) = event {
-            self.saved
-                .extend(said.held.iter().filter(|it| !context.honest.contains(it.lane.member())));
+            self.saved.extend(said.held.iter().filter(|it| !context.honest.contains(it.lane)));
         }
         !matches!(event, Event::Submit(_))
     }

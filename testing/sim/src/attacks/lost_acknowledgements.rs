@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use larkspur_proof::{Digest, MemberId, MemberSet};
 use larkspur_protocol::{
-    Acknowledgements, Bundle, BundleRef, Cursor, Event, LaneClaim, Message, Statement, Status,
+    Acknowledgements, Bundle, BundleRef, Cursor, Event, Message, Statement, Status,
 };
 
 use super::{Behavior, Context, SMALL_BYTES};
@@ -128,9 +128,8 @@ impl Behavior for LostAcknowledgements {
             Event::Message(from, Message::Acknowledgements(said)) => {
                 for attempt in self.attempt.iter().filter(|it| it.namer == *from) {
                     for (signal, bundle) in SIGNALS.iter().zip(&attempt.forged) {
-                        let is_signal = |it: &BundleRef| {
-                            it.lane.member() == context.me && it.cursor.sequence == *signal
-                        };
+                        let is_signal =
+                            |it: &BundleRef| it.lane == context.me && it.cursor.sequence == *signal;
                         let message = Message::Bundle(bundle.clone());
                         context
                             .messages
@@ -140,16 +139,14 @@ impl Behavior for LostAcknowledgements {
             }
             // The block that passes the large bundles must commit without the half that lacks them.
             Event::Message(_, Message::Proposal(block, _))
-                if block.bundles.iter().any(|it| {
-                    it.lane.member() == chief(context) && it.load.bytes >= WINDOW_BYTES
-                }) =>
+                if block
+                    .bundles
+                    .iter()
+                    .any(|it| it.lane == chief(context) && it.load.bytes >= WINDOW_BYTES) =>
             {
                 context.broadcast(&Message::Vote(context.vote(block.ballot())));
                 context.broadcast(&Message::OrderVote(block.rank()));
-                context.broadcast(&Message::Claim(
-                    block.id(),
-                    LaneClaim::of_light(context.committee.ids().collect()),
-                ));
+                context.broadcast(&Message::Claim(block.id(), context.committee.ids().collect()));
             }
             _ => {}
         }

@@ -54,7 +54,7 @@ impl PrivateBundles {
 impl Behavior for PrivateBundles {
     fn on_event(&mut self, context: &mut Context, event: &Event) -> bool {
         if let Event::Message(_, Message::Proposal(block, _)) = event
-            && let Some(name) = block.bundles.iter().rfind(|name| name.lane.member() == context.me)
+            && let Some(name) = block.bundles.iter().rfind(|name| name.lane == context.me)
             && let Some(bundle) = self.unproposed.remove(&name.cursor)
         {
             for to in context.honest.iter() {

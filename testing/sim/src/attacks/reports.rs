@@ -40,7 +40,7 @@ impl Behavior for Decoy {
                 let (height, block) = (block.id().height, Arc::make_mut(block));
                 let cursor = Cursor { incarnation: u64::MAX, sequence: 0 };
                 let lane = context.honest.iter().next()?;
-                block.bundles.push(BundleRef { lane: lane.into(), cursor, ..BundleRef::default() });
+                block.bundles.push(BundleRef { lane, cursor, ..BundleRef::default() });
                 block.bundles = interleave(&context.committee, height, &block.bundles);
             }
             _ => {}

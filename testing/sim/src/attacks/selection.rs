@@ -103,7 +103,7 @@ impl Behavior for DripBundles {
             if context.unix_ms >= self.next_drip_ms {
                 self.next_drip_ms = context.unix_ms + self.interval_ms;
                 let mut lanes = BTreeSet::new();
-                let firsts = self.backlog.1.extract_if(.., |name| lanes.insert(name.lane.member()));
+                let firsts = self.backlog.1.extract_if(.., |name| lanes.insert(name.lane));
                 let firsts = Vec::from_iter(firsts);
                 block.bundles = interleave(&context.committee, block.id().height, &firsts);
             }

@@ -248,7 +248,7 @@ impl Behavior for CloggedWindows {
 
     fn on_send(&mut self, context: &mut Context, to: MemberId, sent: Message) -> Option<Message> {
         if let Message::Proposal(block, progress) = &sent {
-            if !self.has_lied && block.bundles.iter().any(|name| name.lane.member() == context.me) {
+            if !self.has_lied && block.bundles.iter().any(|name| name.lane == context.me) {
                 self.lie(context, block, progress);
             }
             // The guesses must be out before the victim hears of the real block.
@@ -297,7 +297,7 @@ impl Behavior for StaleHolders {
 
     fn on_send(&mut self, context: &mut Context, to: MemberId, sent: Message) -> Option<Message> {
         if let Message::Proposal(block, progress) = &sent
-            && block.bundles.iter().any(|name| name.lane.member() == context.me)
+            && block.bundles.iter().any(|name| name.lane == context.me)
             && !std::mem::replace(&mut self.has_lied, true)
         {
             let block = Block { bundles: self.decoys.clone(), ..Block::clone(block) };

@@ -17,9 +17,9 @@ fn blocks(backlog: impl Fn(MemberId) -> (u64, usize)) -> Vec<Vec<MemberId>> {
     let block = |_| {
         let bundles = scene.proposed_after(&cursors, 0);
         let take = |name: BundleRef| {
-            assert!(cursors[name.lane.member().index()].admits(name.cursor));
-            cursors[name.lane.member().index()] = name.cursor.next();
-            name.lane.member()
+            assert!(cursors[name.lane.index()].admits(name.cursor));
+            cursors[name.lane.index()] = name.cursor.next();
+            name.lane
         };
         Vec::from_iter(bundles.into_iter().map(take))
     };

@@ -24,7 +24,7 @@ fn at(steady_ms: u64) -> Clock {
 }
 
 fn full_block(lane: MemberId) -> [BundleRef; 8] {
-    [BundleRef { lane: lane.into(), load: Load::BUNDLE_LIMIT, ..BundleRef::default() }; 8]
+    [BundleRef { lane, load: Load::BUNDLE_LIMIT, ..BundleRef::default() }; 8]
 }
 
 #[test]
