@@ -35,6 +35,15 @@ Four members on three cores, alternately. Each cell is p50/p99 in ms for 5 s. Th
 | 0.1% | 164/270 | 145/205 | 156/213 |
 | 2% | 242/795 | 243/395 | 281/721 |
 
+## On 31 machines
+
+The question was whether the committee keeps the promise at 40,000 a second with 0.5% loss, which one machine cannot carry in real packets. Members had six cores and an MTU of 1,500, and lost 0.5% of all that they sent, also to clients and the ledger. [The runs](2760/runs.txt) are kept.
+
+| | first 5 s | second | third | fourth | refused |
+|---|---|---|---|---|---|
+| `4e01fe61`, for 12 s | A median of 651 | Over half refused | Over half refused | | 36% |
+| `e8696df4`, in which 884 and 898 of 930 links moved | 242/516; 241/506 | 219/301; 215/301 | 227/336; 217/315 | 219/305; 216/299 | none |
+
 On 31 overloaded machines at 250,000 a second, with no loss added, 15, 3, 9 and 13 of 930 links moved in four runs. We did not find out whether their tunnels really dropped packets.
 
 ## What it gave up

@@ -328,6 +328,8 @@ These twenty decisions still shape the design. The sections after this one list 
 - [1070](1070-packages-from-one-repository.md) The SDKs install from packages and git URLs, for which npm needs a manifest at the root.
 - [1071](1071-three-pages-for-the-protocol.md) The protocol's rules are divided by what a mistake costs: safety, recovery and timing.
 - [2760](2760-bbr-only-where-packets-are-lost.md) A link moves to BBR when the kernel says that it loses packets, and that is now the default.
+- [2761](2761-why-slow-machines-got-worse.md) Slow machines had got worse, probably because large groups of signatures looked like a queue.
+- [2763](2763-two-lanes-against-the-window-on-31-machines.md) On 31 machines the window beat two lanes, and stays.
 - [2762](2762-a-heavy-client-leaves-slow-members.md) The Rust SDK counts a slow member as farther by a part of its excess, so that a heavy client leaves it too.
 - [2540](2540-split-the-command-line.md) The command line is two libraries and an empty binary, so an edit to the protocol compiles a third less.
 
