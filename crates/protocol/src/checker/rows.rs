@@ -13,6 +13,8 @@ use crate::context::Context;
 pub const RESERVES: usize = 3;
 /// A lane can do without this many of its checkers, unless work queues.
 const LEAST_SPARE: usize = 2;
+/// The same under a high load, where checks are the largest cost, and slow members are relieved (K4).
+const HIGH_LOAD_SPARE: usize = 1;
 /// A lane with fewer signatures in a block is no burden, whatever part of the block it is.
 const DOMINANT_SIGNATURES: usize = Load::BUNDLE_LIMIT.transactions / 2;
 
@@ -53,21 +55,21 @@ impl Rows {
     /// With CPU to spare, a lane's checkers are to the working members as f+1 is to a quorum. The quorum
     /// whose votes come first then has f+1 of them, and no verdict waits for a more distant member.
     ///
-    /// The spares are left out while work queues, but not under a high load. Members are then seldom
-    /// idle, so fallback checks would come late.
+    /// A member that `is_busy` is no spare, and takes those lanes up again as soon as it is not.
     pub fn new(cx: &Context, is_busy: bool) -> Self {
         let (size, max_faulty, quorum) =
             (cx.committee.size(), cx.committee.max_faulty(), cx.committee.quorum());
         let is_working = |&it: &MemberId| cx.is_working(it) && !cx.peers.frozen.contains(it);
         let working: MemberSet = cx.committee.ids().filter(is_working).collect();
         let (needed, is_high) = (max_faulty + 1, cx.is_load_high());
-        let spare = match is_high || cx.pace.is_short_of_cpu() {
+        let spare = match cx.pace.is_short_of_cpu() {
+            _ if is_high => HIGH_LOAD_SPARE,
             true => LEAST_SPARE,
             false => LEAST_SPARE.max(needed * working.len().saturating_sub(quorum) / quorum),
         };
         let with_spares =
             size.min(needed.saturating_add(cx.tuning.spare_checkers.unwrap_or(spare)));
-        let checkers = if is_busy && !is_high { needed } else { with_spares };
+        let checkers = if is_busy { needed } else { with_spares };
         let relieved = if is_high { cx.relief.relieved(working) } else { MemberSet::default() };
         Self { me: cx.me, size, max_faulty, working, relieved, checkers, with_spares }
     }
