@@ -1,7 +1,7 @@
 //! Running members that catch up from the ids of what they missed (R21).
 
 use larkspur_sim::{
-    Attack, Experiment, Fault, Kind, LastWrite, Options, Outcome, Path, Scenario, run,
+    Attack, Experiment, Fault, Kind, LastWrite, Options, Outcome, Path, Promise, Scenario, run,
 };
 
 fn play(scenario: &Scenario) -> Outcome {
@@ -92,4 +92,32 @@ fn members_with_slow_links_stay_close_to_the_log_and_vote_soon_when_they_are_nee
     let is_close =
         figures.lag_ms.is_some_and(|(median_ms, most_ms)| median_ms < 200 && most_ms < 750);
     assert!(is_close && figures.gap_ms < 750 && figures.deposed == 0, "{figures}");
+}
+
+/// The attackers make the high load themselves, and leave f honest members to fetch all of it.
+#[test]
+#[should_panic(expected = "healthy members stood aside")]
+fn known_issue_byzantine_lanes_make_healthy_members_stand_aside() {
+    let mut scenario = Experiment::of(
+        "--members 13 --rate 10 --scale 50 --signature-us 2 --mbit 2000 --ms 2500 --flood 200 \
+         --flood-attackers --from-view 9 --attack outrun",
+    )
+    .scenario();
+    scenario.traffic.avoids_failed_members = false;
+    let only = vec![Promise::Unique, Promise::Durable, Promise::Agreement];
+    let Outcome { violation, answers, .. } = run(&scenario, Options { only, trace: false });
+    assert_eq!(violation, None);
+    let refused = answers.iter().filter(|it| it.sent_ms > 2_000 && it.confirmed_ms.is_none());
+    assert!(refused.count() < answers.len() / 50, "healthy members stood aside");
+}
+
+/// A member that has lost its disk must get every payload again, and one that was cut off may do without.
+#[test]
+fn false_bare_parts_and_those_that_were_not_asked_for_are_not_taken() {
+    let attacked = busy(0, 7).attacked_by(&[1], &[Attack::FalseBareParts]);
+    let scenario =
+        attacked.with(1_000, 1_000, &[0], Fault::LinksDown).with(2_500, 500, &[2], Fault::Wipe);
+    let outcome = play(&scenario);
+    assert!(outcome.bare_batches > 0);
+    assert_eq!(outcome.coverage.count(Path::RecoveredFromWipe), 1);
 }
