@@ -6,7 +6,8 @@ use super::{TURN_TRANSACTIONS, credit::cost};
 use crate::Load;
 
 pub struct Queue<T> {
-    waiting: VecDeque<(T, Load)>,
+    /// Each item has its size, and the time of service at which it came.
+    waiting: VecDeque<(T, usize, u64)>,
     waiting_cost: u64,
     /// The numbers of its turns that have begun and not ended.
     pub turns: Range<u64>,
@@ -42,18 +43,18 @@ impl<T> Queue<T> {
         self.waiting_cost
     }
 
-    pub fn push(&mut self, item: T, load: Load) {
-        self.waiting_cost += cost(load);
-        self.waiting.push_back((item, load));
+    pub fn push(&mut self, item: T, bytes: usize, service_ms: u64) {
+        self.waiting_cost += cost(Load { transactions: 1, bytes });
+        self.waiting.push_back((item, bytes, service_ms));
     }
 
     pub fn front(&self) -> Option<Load> {
-        self.waiting.front().map(|&(_, load)| load)
+        self.waiting.front().map(|&(_, bytes, _)| Load { transactions: 1, bytes })
     }
 
     pub fn pop(&mut self) -> Option<T> {
-        let (item, load) = self.waiting.pop_front()?;
-        self.waiting_cost -= cost(load);
+        self.waiting_cost -= cost(self.front()?);
+        let (item, ..) = self.waiting.pop_front()?;
         // The memory that a burst took is given back as it drains.
         if self.waiting.capacity() > 4 * self.waiting.len().max(256) {
             self.waiting.shrink_to(2 * self.waiting.len());
@@ -61,16 +62,18 @@ impl<T> Queue<T> {
         Some(item)
     }
 
-    pub fn pop_if(&mut self, holds: impl Fn(&T) -> bool) -> Option<T> {
-        if holds(&self.waiting.front()?.0) { self.pop() } else { None }
+    /// `holds` gets the first item, and the time of service at which it came.
+    pub fn pop_if(&mut self, holds: impl Fn(&T, u64) -> bool) -> Option<T> {
+        let (item, _, service_ms) = self.waiting.front()?;
+        if holds(item, *service_ms) { self.pop() } else { None }
     }
 
     /// Takes out the items that are `unwanted`.
     pub fn withdraw(&mut self, unwanted: impl Fn(&T) -> bool) -> Vec<T> {
         let mut withdrawn = Vec::new();
         self.waiting_cost = 0;
-        for (item, load) in std::mem::take(&mut self.waiting) {
-            if unwanted(&item) { withdrawn.push(item) } else { self.push(item, load) }
+        for (item, bytes, service_ms) in std::mem::take(&mut self.waiting) {
+            if unwanted(&item) { withdrawn.push(item) } else { self.push(item, bytes, service_ms) }
         }
         withdrawn
     }

@@ -46,11 +46,11 @@ impl Entry {
         self.admission.has_turn()
     }
 
-    /// The ids of what is refused after a step, as too much waits.
-    pub fn shed(&mut self, status: &Status) -> Vec<TxId> {
-        let shed = status.backlog_limit.map(|limit| self.admission.shed(limit)).unwrap_or_default();
-        shed.iter().for_each(|(flow, it)| self.admission.release(*flow, Load::of(it)));
-        shed.iter().map(|(_, transaction)| *transaction.id()).collect()
+    /// The ids of what is refused after a step, as it has waited for too long.
+    pub fn withdraw_overdue(&mut self) -> Vec<TxId> {
+        let overdue = self.admission.withdraw_overdue(|_| false);
+        overdue.iter().for_each(|(flow, it)| self.admission.release(*flow, Load::of(it)));
+        overdue.iter().map(|(_, transaction)| *transaction.id()).collect()
     }
 
     /// All that the credit allows. Checking signatures takes no time here, and a transaction's
