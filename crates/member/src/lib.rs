@@ -31,6 +31,7 @@ mod sizing;
 mod stages;
 mod stall;
 mod status;
+mod sums;
 mod tasks;
 mod upgrade;
 mod witnessing;

@@ -28,6 +28,8 @@ const NICENESS: i32 = 5;
 /// The kinds of work. Of two that wait for the same thread, the one that is listed first gets it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Work {
+    /// Adding up members' shares, and verifying the sum.
+    Certify,
     /// Deriving a block's batch.
     Derive,
     /// Indexing a batch's ids.
@@ -43,13 +45,14 @@ pub enum Work {
 }
 
 impl Work {
-    const ALL: [Self; 6] = {
+    const ALL: [Self; 7] = {
         use Work::*;
-        [Derive, Index, Decode, DecodeBulk, Admission, Check]
+        [Certify, Derive, Index, Decode, DecodeBulk, Admission, Check]
     };
 
     fn name(self) -> &'static str {
         match self {
+            Self::Certify => "certify",
             Self::Derive => "derive",
             Self::Index => "index",
             Self::Decode => "decode",
@@ -61,7 +64,9 @@ impl Work {
 
     fn priority(self) -> Priority {
         match self {
-            Self::Derive | Self::Index | Self::Decode | Self::DecodeBulk => Priority::Normal,
+            Self::Certify | Self::Derive | Self::Index | Self::Decode | Self::DecodeBulk => {
+                Priority::Normal
+            }
             Self::Admission | Self::Check => Priority::Low,
         }
     }
@@ -70,6 +75,8 @@ impl Work {
     /// another kind.
     fn most_threads(self, sizing: &Sizing) -> usize {
         match self {
+            // An early certificate never waits for a final one.
+            Self::Certify => 2,
             Self::Derive | Self::Index => 1,
             Self::Decode | Self::DecodeBulk => sizing.decodes,
             Self::Admission => sizing.checker_threads,

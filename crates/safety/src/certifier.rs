@@ -1,6 +1,6 @@
 //! Adding members' signature shares up into certificates (C3, C4, C10).
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, task::Poll};
 
 use larkspur_chain::{BareEntries, Halt, Log, UncertifiedBatch};
 use larkspur_proof::{
@@ -73,7 +73,8 @@ impl Certifier {
     }
 
     pub fn has_early_quorum(&self, height: Height) -> bool {
-        self.wanted_early.contains_key(&height) && self.early_shares.has_quorum(height)
+        let is_new = self.early_shares.pending != Some(height);
+        is_new && self.wanted_early.contains_key(&height) && self.early_shares.has_quorum(height)
     }
 
     pub fn highest_shown(&self) -> Option<&Arc<CertifiedHeader>> {
@@ -151,12 +152,14 @@ struct Shares {
     by_height: ByHeight<(Digest, Share)>,
     /// Who has sent a bad share, and not been reported yet.
     bad_signers: MemberSet,
+    /// The height whose sum another thread was verifying when one was last asked for.
+    pending: Option<Height>,
 }
 
 impl Shares {
     fn new(committee: &Committee, kind: CertificateKind, certified: Height) -> Self {
         let (quorum, by_height) = (committee.quorum(), ByHeight::new(certified));
-        Self { kind, quorum, by_height, bad_signers: MemberSet::default() }
+        Self { kind, quorum, by_height, bad_signers: MemberSet::default(), pending: None }
     }
 
     fn add(&mut self, from: MemberId, height: Height, signed: (Digest, Share)) {
@@ -186,6 +189,13 @@ impl Shares {
                 return None;
             }
             let signers = members.iter().copied().collect();
+            let elsewhere = authenticator.sum_elsewhere(signers, &message, &shares);
+            self.pending = elsewhere.is_pending().then_some(height);
+            match elsewhere {
+                Poll::Pending => return None,
+                Poll::Ready(Some(certificate)) => return Some(certificate),
+                Poll::Ready(None) => {}
+            }
             if let Some(signature) = authenticator.sum(signers, &message, &shares) {
                 return Some(Certificate { signers, signature });
             }

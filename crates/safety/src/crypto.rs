@@ -1,11 +1,11 @@
 //! A member's keys, and the one place where other members' signatures are verified.
 
-use std::{ops::Deref, sync::Arc};
+use std::{ops::Deref, sync::Arc, task::Poll};
 
 use larkspur_chain::{Ballot, HeldBatch, Statement};
 use larkspur_proof::{
-    Batch, CertifiedHeader, CertifyingSecret, Committee, Committees, Digest, MEMBER_DOMAIN,
-    MemberId, MemberSet, MultiSignature, SecretKey, Share, Signature,
+    Batch, Certificate, CertifiedHeader, CertifyingSecret, Committee, Committees, Digest,
+    MEMBER_DOMAIN, MemberId, MemberSet, MultiSignature, SecretKey, Share, Signature,
 };
 use rand_chacha::{ChaCha20Rng, rand_core::SeedableRng};
 
@@ -36,6 +36,17 @@ pub trait Verify: Send {
         sum: &MultiSignature,
     ) -> bool {
         committee.signed(signers, header, sum)
+    }
+    /// Adds up a quorum's shares over `message` and verifies the sum, on another thread. It is pending until
+    /// then, and whoever implements it must have the replica take a step when that ends. The certificate may
+    /// be of the signers of an earlier call. After `None`, the caller does the work itself.
+    fn sum_elsewhere(
+        &mut self,
+        _signers: MemberSet,
+        _message: &Digest,
+        _shares: &[Share],
+    ) -> Poll<Option<Certificate>> {
+        Poll::Ready(None)
     }
 }
 
@@ -178,6 +189,16 @@ impl Authenticator {
         shares: &[Share],
     ) -> Option<MultiSignature> {
         self.verify.sum(shares).filter(|sum| self.verify.signed(signers, header, sum))
+    }
+
+    /// See [`Verify::sum_elsewhere`].
+    pub(crate) fn sum_elsewhere(
+        &mut self,
+        signers: MemberSet,
+        message: &Digest,
+        shares: &[Share],
+    ) -> Poll<Option<Certificate>> {
+        self.verify.sum_elsewhere(signers, message, shares)
     }
 
     /// Whether `share` is this member's over `message`.

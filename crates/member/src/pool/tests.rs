@@ -56,7 +56,7 @@ fn only_checks_have_a_lower_priority() {
     let (pool, own) = (pool(4), niceness());
     let lower = (own + NICENESS).min(19);
     let nicenesses = Work::ALL.map(|work| block_on(pool.run(work, niceness)));
-    assert_eq!((nicenesses, niceness()), ([own, own, own, own, lower, lower], own));
+    assert_eq!((nicenesses, niceness()), ([own, own, own, own, own, lower, lower], own));
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::{sync::Arc, thread, time::Duration};
 
 use larkspur_api::uptime::Uptime;
 use larkspur_proof::{Committee, Committees, MemberId};
-use larkspur_protocol::{Departure, Event, Kept, Load, Recovered, Setup, Verifier};
+use larkspur_protocol::{Departure, Event, Kept, Load, Recovered, Setup};
 use tokio::{
     runtime,
     sync::mpsc,
@@ -24,6 +24,7 @@ use crate::{
     input::Input,
     keys::Seat,
     progress::Progress,
+    sums::PooledSums,
     witnessing,
     workers::Workers,
 };
@@ -56,7 +57,9 @@ impl Process<'_> {
             self.side.block_on(posted.wait_for_the_first());
         }
         let clocks = Clocks::start();
-        let mut replica = start(self.setup(known, seat, recovered), clocks.now())?;
+        let verify = PooledSums::new(committee.clone(), self.pool.clone());
+        let summed = verify.summed();
+        let mut replica = start(self.setup(known, seat, verify, recovered), clocks.now())?;
         self.shutter.cancel();
         replica.handle(Event::Kept(self.custody().kept()), clocks.now());
         lane.into_iter().for_each(|lane| replica.inherit(lane));
@@ -99,6 +102,7 @@ impl Process<'_> {
             disk,
             data: self.member.config.data.clone(),
             workers,
+            summed,
             background,
             gateway: self.gateway.clone(),
             status: status.clone(),
@@ -176,7 +180,13 @@ impl Process<'_> {
         });
     }
 
-    fn setup(&self, known: &Committees, Seat { me, keys }: &Seat, recovered: Recovered) -> Setup {
+    fn setup(
+        &self,
+        known: &Committees,
+        Seat { me, keys }: &Seat,
+        verify: PooledSums,
+        recovered: Recovered,
+    ) -> Setup {
         if recovered.safety_state.is_none() {
             tracing::warn!(
                 "the disk holds no safety state: this member will sign nothing until it has recovered"
@@ -190,7 +200,7 @@ impl Process<'_> {
             me: *me,
             tuning: self.member.config.tuning,
             keys: Box::new(larkspur_protocol::Keys { identity, certifying }),
-            verify: Box::new(Verifier::new(known.newest().clone(), rand::random())),
+            verify: Box::new(verify),
             ids: Box::new(self.ids.clone()),
             recovered,
             is_first_start: self.member.nonce.lock().is_first_start(known) || is_new_network,
