@@ -37,19 +37,26 @@ impl HeaderTree {
 
     /// Writes the header's leaf and the nodes that it completes. Earlier ones must be there.
     pub(super) fn put(&self, height: Height, digest: &Digest) -> Result<(), DiskError> {
-        let before = height.0 - 1;
-        let mut node = merkle::header_leaf(digest);
-        let mut nodes = node.to_bytes();
+        self.put_all(height, std::slice::from_ref(digest))
+    }
+
+    /// The same for the headers from `first` on, in one write.
+    pub(super) fn put_all(&self, first: Height, digests: &[Digest]) -> Result<(), DiskError> {
+        let mut nodes = Vec::new();
         let mut written = self.written.lock().expect("nothing panics while it is held");
-        for level in 0..before.trailing_ones() {
-            let last = height.0 - (1 << level);
-            let left = written.get(&level).filter(|it| it.0 == last);
-            let left = left.map_or_else(|| self.node(last, level), |it| Ok(it.1))?;
-            node = merkle::node(&left, &node);
+        for (height, digest) in (first.0..).zip(digests) {
+            let (levels, mut node) = ((height - 1).trailing_ones(), merkle::header_leaf(digest));
             node.write(&mut nodes);
+            for level in 0..levels {
+                let last = height - (1 << level);
+                let left = written.get(&level).filter(|it| it.0 == last);
+                let left = left.map_or_else(|| self.node(last, level), |it| Ok(it.1))?;
+                node = merkle::node(&left, &node);
+                node.write(&mut nodes);
+            }
+            written.insert(levels, (height, node));
         }
-        written.insert(before.trailing_ones(), (height.0, node));
-        self.file.write_all_at(&nodes, bytes_of_tree(before)).at(&self.path)
+        self.file.write_all_at(&nodes, bytes_of_tree(first.0 - 1)).at(&self.path)
     }
 
     pub(super) fn sync(&self) -> Result<(), DiskError> {
@@ -122,7 +129,10 @@ mod tests {
         let tree = HeaderTree::open(&dir.path().join("tree")).unwrap();
         let genesis = Header::genesis(&Fixture::new(4).committee);
         let header = |height| Header { height: Height(height), ..genesis.clone() };
-        (1..=70).for_each(|height| tree.put(Height(height), &header(height).digest()).unwrap());
+        for heights in [1..2, 2..7, 7..70, 70..71] {
+            let digests = Vec::from_iter(heights.clone().map(|it| header(it).digest()));
+            tree.put_all(Height(heights.start), &digests).unwrap();
+        }
 
         let mut history = History::default();
         for last in 1..=70 {

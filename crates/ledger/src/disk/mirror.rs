@@ -163,10 +163,35 @@ impl Mirror {
 
     /// Where the run of intact records from `offset` ends, which must not be before `at_least`.
     pub(super) fn find_end(&self, mut offset: u64, at_least: u64) -> Result<u64, DiskError> {
+        let mut next_span = offset;
         while let Some(record) = self.read_if_intact(offset)? {
             offset += record.bytes();
+            // After a span that gets nowhere, it goes record by record for as far.
+            if offset >= next_span {
+                let reached = self.end_of_plain_span(offset).unwrap_or(offset);
+                next_span = if reached > offset { reached } else { offset + COPIED_BYTES as u64 };
+                offset = reached;
+            }
         }
         if offset < at_least { Err(self.damaged(offset)) } else { Ok(offset) }
+    }
+
+    /// Passes over up to [`COPIED_BYTES`] of intact records with one read of each copy, if
+    /// [`Self::read_if_intact`] would have nothing to compare or to repair there.
+    fn end_of_plain_span(&self, offset: u64) -> Option<u64> {
+        let [first, second] = self.copies.each_ref().map(|copy| {
+            let len = copy.len().ok()?.saturating_sub(LABEL_BYTES as u64);
+            let bytes = len.min(copy.disregarded_from.load(SeqCst)).saturating_sub(offset);
+            copy.read(LABEL_BYTES as u64 + offset, COPIED_BYTES.min(bytes as usize)).ok()?
+        });
+        let (first, second) = (first?, second?);
+        let is_in_one = (first.is_empty() || second.is_empty()) && offset >= self.end();
+        let span = (is_in_one || first == second).then(|| first.max(second))?;
+        let mut passed = 0;
+        while let Some(record) = self.decode(offset + passed, span.slice(passed as usize..)) {
+            passed += record.bytes();
+        }
+        Some(offset + passed)
     }
 
     /// Puts a value in the place of a record that is intact in neither copy. Says whether either reaches that far.
