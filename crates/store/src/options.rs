@@ -14,6 +14,9 @@ pub struct Options {
     pub file_bytes: u64,
     /// Expired ids move from memory to a file once there are this many.
     pub run_ids: usize,
+    /// Flushing and pruning write the manifest whole, so afterwards they rest a second for this many runs
+    /// that it lists. An old store thus writes no more than a young one, and its runs grow.
+    pub runs_a_second_of_rest: usize,
     /// The least time between the starts of two passes of the scrubber.
     pub scrub_period: Duration,
     /// The most that the scrubber reads in a second.
@@ -39,6 +42,8 @@ impl Default for Options {
             owner: None,
             file_bytes: 32 << 20,
             run_ids: 1 << 18,
+            // Half a MiB of the manifest.
+            runs_a_second_of_rest: 4_096,
             scrub_period: Duration::from_secs(600),
             // Half of what a member writes at peak load.
             scrub_bytes_per_s: 8 << 20,

@@ -35,3 +35,22 @@ impl Drop for Reading<'_> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_party_is_refused_only_while_it_has_its_limit_of_pages_under_way() {
+        let party = |last| Party::from(std::net::SocketAddr::from(([192, 0, 2, last], 1)));
+        let readers = PageReaders::default();
+        let mut pages = Vec::from_iter((0..MAX_PAGES_A_PARTY).map(|_| readers.begin(party(1))));
+        assert!(pages.iter().all(Result::is_ok));
+        assert_eq!(readers.begin(party(1)).err().map(|it| it.code), Some(Code::Overloaded));
+        assert!(readers.begin(party(2)).is_ok());
+        pages.pop();
+        assert!(readers.begin(party(1)).is_ok());
+        drop(pages);
+        assert!(readers.0.lock().is_empty());
+    }
+}

@@ -182,6 +182,12 @@ async fn a_long_answer_comes_in_pages_that_end_with_whole_batches() {
     let (_stage, chain, client) = indexed(30, &[7; 60_000]).await;
     let pages = assert_finds(&client, &chain, query(0..50)).await;
     assert!(pages.len() > 2);
+    // A page stays under 3 MiB, and ends only because the next batch of six would not fit.
+    let bytes = |page: &larkspur_client::Page| -> usize {
+        page.excerpts.iter().map(|it| it.to_bytes().len()).sum()
+    };
+    assert!(pages.iter().all(|it| bytes(it) <= 3 << 20));
+    assert!(pages[..pages.len() - 1].iter().all(|it| bytes(it) > (3 << 20) - 7 * 60_000));
     assert_finds(&client, &chain, Query { from: pages[0].next_height, ..query(0..50) }).await;
 }
 

@@ -433,3 +433,38 @@ fn whole_ids_are_told_from_mistyped_ones_after_a_restart_and_after_a_repair() {
     drop(store);
     assert_told(&disk.open());
 }
+
+#[test]
+fn a_store_with_many_runs_rests_between_flushes_and_forgets_no_id_meanwhile() {
+    let (disk, mut log) = (Disk::new(), FIXTURE.log());
+    let mut batches = Vec::new();
+    let mut expire_some = |store: &mut Store| {
+        let now_ms = log.last.log_time_ms + 1000;
+        let mut new = vec![log.append(now_ms, (0..100).map(|n| transaction(n, now_ms)).collect())];
+        new.extend(idle(&mut log, 10));
+        append(store, &new);
+        batches.extend(new);
+    };
+    let runs = || disk.files(".ids").len();
+    let open = |runs_a_second_of_rest| {
+        let options = Options { runs_a_second_of_rest, ..options() };
+        Store::open(disk.path(), FIXTURE.committee.clone(), options).unwrap()
+    };
+    let mut store = open(Options::default().runs_a_second_of_rest);
+    while runs() < 60 {
+        let before = runs();
+        expire_some(&mut store);
+        store.reader.until_maintained();
+        assert!(runs() > before);
+    }
+    drop(store);
+
+    // After its next flush it rests for a minute.
+    let (mut store, before) = (open(1), runs());
+    expire_some(&mut store);
+    wait_until(|| runs() > before);
+    expire_some(&mut store);
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    assert_eq!(runs(), before + 1);
+    assert_known(&mut store, &batches);
+}
