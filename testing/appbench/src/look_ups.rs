@@ -6,7 +6,8 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use larkspur_client::proof::{MemberId, Position, TxId};
+use larkspur_archive::Object;
+use larkspur_client::proof::{MemberId, Position, Round, TxId};
 use larkspur_harness::cluster::Usage;
 use serde::Serialize;
 use serde_json::{Value, json};
@@ -15,7 +16,7 @@ use tokio::time::{sleep, timeout};
 use crate::{
     asking,
     load::{Load, keys},
-    network::{self, DEADLINE, Network},
+    network::{self, DEADLINE, Network, Server, binary, follower_command},
 };
 
 const PAYLOAD_BYTES: usize = 256;
@@ -64,7 +65,45 @@ pub async fn run(args: Args) -> Result<Value> {
             "follower_offered_twice": asking::offer(&follower.api.url, &questions, twice, seconds, || follower.usage()).await?,
         });
     }
+    report["by_position"]["follower_pruned_settlement"] =
+        json!(pruned(&network, confirmed, args.trial_seconds).await?);
     Ok(report)
+}
+
+/// Asks a follower that has these transactions only in an archive, which a further one writes first.
+async fn pruned(
+    network: &Network,
+    confirmed: Arc<Vec<(TxId, Position)>>,
+    seconds: u64,
+) -> Result<asking::Trial> {
+    let layout = network.cluster.layout();
+    let start = async |name: &str, flags: &[&str]| {
+        let mut command = follower_command(binary("larkspur")?, None);
+        command.args(["--source", &network.follower.api.url, "--data", name]).args(flags);
+        command.arg("--committee").arg(layout.committee()).current_dir(layout.dir());
+        Server::start(command).await
+    };
+    let status = network.follower.api.get("/v1/status").await?;
+    let settling = status["settled"]["round"].as_u64().context("no round")?;
+    let round = layout.dir().join("archive").join(Object::Round(Round(settling)).to_string());
+    larkspur_archive::mark(&layout.dir().join("archive"))?;
+    let writer = start("writer", &["--archive=archive"]).await?;
+    let archived = async {
+        while !round.exists() {
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    timeout(DEADLINE, archived).await.context("the archive does not catch up")?;
+    drop(writer);
+
+    let flags = ["--read-archive=archive", "--skip-history", "--ledger-listen=127.0.0.1:0"];
+    let reader = start("reader", &flags).await?;
+    let is_ready = |it: &Value| it["refusing"].is_null() && it["oldest_height"].as_u64() > Some(1);
+    reader.api.poll("/v1/status", is_ready).await?;
+    sleep(RECENT).await;
+    let questions = asking::at_random(confirmed, asking::BY_ID_AND_POSITION[1].1);
+    let url = reader.ledger_url.as_ref().context("no URL")?;
+    asking::saturate(url, &questions, seconds, || reader.usage()).await
 }
 
 /// Plays the load until it is settled and on disk. Returns what was confirmed, and the mean size of a batch.
