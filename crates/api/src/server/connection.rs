@@ -11,11 +11,17 @@ use std::{
 };
 
 use bytes::Bytes;
+use futures::poll;
 use parking_lot::Mutex;
-use tokio::{sync::Semaphore, task::spawn_blocking, time::timeout};
+use tokio::{
+    runtime::Handle,
+    sync::{Semaphore, oneshot},
+    task::spawn_blocking,
+    time::timeout,
+};
 use tokio_util::sync::CancellationToken;
 
-use super::{backlog::Backlog, in_own_task};
+use super::{backlog::Backlog, in_own_task, task::dispatch};
 use crate::{
     Code, Refusal,
     fair_share::{Lease, Marker, Party, Pool, time::Account},
@@ -265,19 +271,26 @@ impl Connection {
         if charges.share.backlog.is_long() || charges.all_backlog.is_long() {
             return Err(Code::Overloaded.into());
         }
-        in_own_task(async move {
-            let turn = async {
+        let (runtime, (done, mut result)) = (Handle::current(), oneshot::channel());
+        let mut start = Box::pin(async move {
+            let permits = {
                 let _in_party = charges.share.backlog.join();
                 let own = charges.own_threads.clone().acquire_owned().await;
                 let party = charges.share.threads.clone().acquire_owned().await;
                 let _among_all = charges.all_backlog.join();
                 (charges.all_threads.clone().acquire_owned().await, party, own)
             };
-            let permits = timeout(Backlog::MAX_WAIT, turn).await.map_err(|_| Code::Overloaded)?;
-            let done = spawn_blocking(move || (job(), permits, charges).0).await;
-            done.map_err(|_| Code::ShuttingDown)?
-        })
-        .await
+            runtime.spawn_blocking(move || done.send((job(), permits, charges).0).is_ok());
+        });
+        if poll!(&mut start).is_pending() {
+            let waiting = dispatch(start);
+            match timeout(Backlog::MAX_WAIT, &mut result).await {
+                Ok(result) => return result.map_err(|_| Code::ShuttingDown)?,
+                Err(_) if !waiting.is_finished() => return Err(Code::Overloaded.into()),
+                Err(_) => {}
+            }
+        }
+        result.await.map_err(|_| Code::ShuttingDown)?
     }
 
     /// Ends the connection of a client that has sent [garbage](Code::is_garbage), after a moment in
@@ -351,5 +364,50 @@ impl Buffered {
 impl Drop for Buffered {
     fn drop(&mut self) {
         self.resize(0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{sync::mpsc::sync_channel, time::Duration};
+
+    use super::*;
+
+    /// It may have one thread.
+    fn connection() -> (Lease, Connection) {
+        let address = SocketAddr::from(([192, 0, 2, 1], 1));
+        let pools = Pools::new(Limits::default(), false);
+        pools.admit(0, address, address.into(), &Endings::default()).unwrap()
+    }
+
+    #[tokio::test]
+    async fn jobs_that_wait_get_their_threads_while_the_network_thread_is_busy() {
+        let ((_lease, connection), (ran, runs)) = (connection(), sync_channel(0));
+        let job = |number| {
+            let ran = ran.clone();
+            Box::pin(connection.work_or_refuse(move || Ok(ran.send(number).is_ok())))
+        };
+        let mut jobs = Vec::from_iter((0..10).map(job));
+        for job in &mut jobs {
+            assert!(poll!(job).is_pending());
+        }
+        // This blocks the only thread of the runtime.
+        for number in 0..10 {
+            assert_eq!(runs.recv_timeout(Duration::from_secs(30)), Ok(number));
+        }
+    }
+
+    #[tokio::test]
+    async fn behind_a_stuck_job_one_is_refused_in_time_and_later_ones_at_once() {
+        let ((_lease, connection), (release, released)) = (connection(), sync_channel(1));
+        let mut stuck = Box::pin(connection.work_or_refuse(move || Ok(released.recv().is_ok())));
+        let mut waiting = Box::pin(connection.work_or_refuse(|| Ok(())));
+        assert!(poll!(&mut stuck).is_pending() && poll!(&mut waiting).is_pending());
+        tokio::time::sleep(Backlog::MAX_WAIT / 2).await;
+        let late = poll!(Box::pin(connection.work_or_refuse(|| Ok(()))));
+        assert_eq!(late, Err(Code::Overloaded.into()).into());
+        assert_eq!(waiting.await, Err(Code::Overloaded.into()));
+        release.send(()).unwrap();
+        assert_eq!(stuck.await, Ok(true));
     }
 }
