@@ -573,6 +573,28 @@ mod tests {
         copy.use_file(File::options().write(true).open(&copy.path).unwrap());
     }
 
+    /// The file has three spans.
+    #[test]
+    fn a_long_search_for_the_end_repairs_and_stops_where_single_reads_would() {
+        const RECORD: u64 = FRAME_BYTES + 32;
+        let dir = tempfile::tempdir().unwrap();
+        let mirror = mirror(dir.path(), 0, Kind::Forced);
+        mirror.resume_at(0, 0, 0).unwrap();
+        mirror.append(&vec![larkspur_proof::Digest([7; 32]); 70_000]).unwrap();
+        let spoil = |copy: usize, record| mirror.copies[copy].write(record * RECORD + 9, &[0]);
+        spoil(0, 30_000).and(spoil(1, 40_000)).unwrap();
+        mirror.copies[1].file().set_len(LABEL_BYTES as u64 + 60_000 * RECORD).unwrap();
+        assert_eq!(mirror.find_end(0, 0).unwrap(), 70_000 * RECORD);
+        for (copy, record) in [(0, 30_000), (1, 40_000)] {
+            assert!(mirror.read_in(copy, record * RECORD).unwrap().is_some());
+        }
+        spoil(0, 50_000).and(spoil(1, 50_000)).unwrap();
+        assert_eq!(mirror.find_end(0, 0).unwrap(), 50_000 * RECORD);
+        let rival = Record { payload: vec![8; 32].into(), continues: true };
+        mirror.copies[1].write(100 * RECORD, &mirror.encode(100 * RECORD, &rival)).unwrap();
+        assert!(matches!(mirror.find_end(0, 0), Err(DiskError::Diverged(..))));
+    }
+
     #[test]
     fn offsets_beyond_the_file_are_damage() {
         let dir = tempfile::tempdir().unwrap();
