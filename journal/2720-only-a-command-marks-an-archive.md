@@ -18,6 +18,8 @@ None of those was built.
 
 **Pacing.** A round makes all its files due at once, on every node ([2523](2523-an-old-store-flushes-less-often.md)). Each chunk is now verified once, and the node rests after it, so that checks take half a core. It rests less if that would be slower than twice the log, so a round's files go within half a round. A filling disk does not rest.
 
+We have not shown what that gains. With four members on three cores, rounds of 20 s and about 1,700 batches in each, a member's busiest second was 1.15 times its usual one both before and after: the cores had little room for a burst. The p99 was 171 ms before and 111 after, in one run each.
+
 **What it costs.** One command for each new directory. A mark that a follower of the last release made under a mount point still counts, so the upgrade step says to check the mount. `waits_for_archives` rises when a file is due, and no longer with its first chunk.
 
 **Also.** `order` on a rerun, `pay`, and `--again` relied on files that a killed run might not have synced. They now sync each file and its name first.

@@ -20,3 +20,16 @@ A start still copies the first 128 MiB before it serves, so the usual difference
 
 **What it costs.** An operator who moves a directory must keep the old one until the metrics say so, and no longer only until the ledger answers. Each commit waits for one more sync during the copy.
 A batch that is damaged in the only copy stops the copying until it is repaired or the ledger restarts, as a store can pass over one only when it is opened.
+
+## The numbers
+
+Four members and the ledger shared three cores, with their disks in memory. We killed the ledger, and timed its next forced receipt. Each is one run, and the last column is of `4e01fe61`, on other cores.
+
+| history | after a restart | with the mirror lost | before |
+|---|---|---|---|
+| 0.26 GB | 1.4 s | 2.0 s | 1.9 s for 0.3 GB |
+| 1.8 GB | 1.4 s | 1.9 s | 7.2 s for 2.7 GB |
+
+**It is not yet 5 s at any age.** The start still copies and checks `headers`, `rounds` and `forced`, and rebuilds the tree of headers if the first directory was the lost one. A week has about 19 million headers, which are several GB, and they are never pruned.
+Those checks took several system calls for each record, and now take one for each MiB. We have not timed them on so long a history. Nor does a plain restart stay under 5 s there ([2523](2523-an-old-store-flushes-less-often.md)).
+The next step is to treat `headers` as the store is treated: copy its end first, and fill the rest behind the mark `headers.restoring`. The tree would then need a copy in each directory.

@@ -109,6 +109,7 @@ These twenty decisions still shape the design. The sections after this one list 
 - [2520](2520-a-look-up-reads-only-its-entry.md) Every node keeps the trees of all its batches, so a look-up reads 4 KiB. At twice its capacity, refusals cost too much to meet the target.
 - [2720](2720-only-a-command-marks-an-archive.md) Only a command marks an archive. A log file goes only with a proof from just before, and those checks are paced.
 - [2721](2721-the-ledger-copies-its-history-while-it-serves.md) A ledger that has lost a disk forces at once, and copies its batches meanwhile.
+- [2722](2722-look-ups-get-their-threads-past-a-busy-network.md) Under overload, the disk's threads idled behind the network's. Answers rose from half of the capacity to about four fifths.
 - [2523](2523-an-old-store-flushes-less-often.md) A store rests between rewrites of a long manifest. Two other costs of age remain.
 
 ## Admission, overload and fairness
