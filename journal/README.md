@@ -106,6 +106,7 @@ These twenty decisions still shape the design. The sections after this one list 
 - [730](730-runs-that-prune-again.md) With a short greatest lifetime, `damage` and `dense` prune again and hold. The runs of the ledger's clock never draw `clock_ahead`.
 - [2480](2480-derive-from-manifests-alone.md) A header is derived from manifests alone, and the payloads join it when it is indexed.
 - [2482](2482-keep-batches-with-bare-parts.md) The store keeps batches with bare parts, which take a ninth of the bytes. It lists what catching up from them still needs.
+- [2680](2680-catch-up-from-ids-and-stand-aside.md) A member that cannot carry a high load follows the log by ids, and returns when it is needed. The gap when others die fell from 8 s to 0.6 s.
 - [2520](2520-a-look-up-reads-only-its-entry.md) Every node keeps the trees of all its batches, so a look-up reads 4 KiB. At twice its capacity, refusals cost too much to meet the target.
 - [2720](2720-only-a-command-marks-an-archive.md) Only a command marks an archive. A log file goes only with a proof from just before, and those checks are paced.
 - [2721](2721-the-ledger-copies-its-history-while-it-serves.md) A ledger that has lost a disk forces at once, and copies its batches meanwhile.

@@ -5,6 +5,7 @@
 
 mod abuse;
 mod archives;
+mod bare_parts;
 mod bare_reads;
 mod commands;
 mod committees;
