@@ -46,6 +46,11 @@ It returns when fewer than a quorum of the others work, or when QCs or certifica
 
 What is left of the gap is the slow link itself. The member must still take in the twelve or so blocks that are in flight, which is about 500 ms on that link. Only voting without payloads removes that.
 
+**Byzantine members could make healthy ones stand aside** ([2741](2741-attacks-on-handovers-budgets-and-standing-aside.md)), as we first took any lag for slowness. They had only to fill their lanes, and keep those bundles from f members.
+So certified blocks must now lack the bundles of more than f members. Under that attack, with 100,000 honest transactions a second, nothing is refused at 239/522, against 237/1,229 with whole batches.
+With slow links the simulated gaps were then 578, 567 and 483, and the lag at most 634. The runs on processes were made before this change.
+We did not choose to keep taking clients while aside: members that stand aside acknowledge nothing, so the attackers would still have decided which honest bundles become available.
+
 ## Decisions
 
 | question | chosen | instead of |
@@ -62,7 +67,9 @@ What is left of the gap is the slow link itself. The member must still take in t
 
 ## What is left
 
-- **It has not been timed on separate machines here.** A member that stalls for over 320 ms under a high load now refuses its clients for a moment, where it used to delay them. On noisy machines that may happen too readily. `LAG_BATCHES` is the number to raise.
+- **It has not been timed on separate machines here.** A member whose bundles come 320 ms late under a high load now refuses its clients for a moment, where it used to delay them. On noisy machines that may happen too readily. `LAG_BATCHES` is the number to raise.
+- **A load that enters through at most f members makes nobody stand aside**, so it gets only the second row of the first table.
+- **A member that is short of CPU was not timed.** The simulator's sick members never fell behind at these rates.
 - **A restarted member still needs whole batches**, so one whose link is slower than the load stays away until the load falls.
 - **Under 500 Mbit/s of log, a slow member falls behind as before**, unless its operator lowers the setting. Safety does not depend on the load, so bare parts could be allowed whenever whole batches do not gain on the log.
 - Nothing fetches the missing payloads in the background, so a bare batch stays bare until it is pruned.

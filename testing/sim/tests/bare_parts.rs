@@ -1,7 +1,7 @@
 //! Running members that catch up from the ids of what they missed (R21).
 
 use larkspur_sim::{
-    Attack, Experiment, Fault, Kind, LastWrite, Options, Outcome, Path, Promise, Scenario, run,
+    Attack, Experiment, Fault, Kind, LastWrite, Options, Outcome, Path, Scenario, run,
 };
 
 fn play(scenario: &Scenario) -> Outcome {
@@ -96,17 +96,14 @@ fn members_with_slow_links_stay_close_to_the_log_and_vote_soon_when_they_are_nee
 
 /// The attackers make the high load themselves, and leave f honest members to fetch all of it.
 #[test]
-#[should_panic(expected = "healthy members stood aside")]
-fn known_issue_byzantine_lanes_make_healthy_members_stand_aside() {
+fn byzantine_lanes_do_not_make_healthy_members_stand_aside() {
     let mut scenario = Experiment::of(
-        "--members 13 --rate 10 --scale 50 --signature-us 2 --mbit 2000 --ms 2500 --flood 200 \
+        "--members 13 --rate 10 --scale 50 --signature-us 2 --mbit 2000 --ms 6000 --flood 200 \
          --flood-attackers --from-view 9 --attack outrun",
     )
     .scenario();
     scenario.traffic.avoids_failed_members = false;
-    let only = vec![Promise::Unique, Promise::Durable, Promise::Agreement];
-    let Outcome { violation, answers, .. } = run(&scenario, Options { only, trace: false });
-    assert_eq!(violation, None);
+    let Outcome { answers, .. } = play(&scenario);
     let refused = answers.iter().filter(|it| it.sent_ms > 2_000 && it.confirmed_ms.is_none());
     assert!(refused.count() < answers.len() / 50, "healthy members stood aside");
 }

@@ -86,7 +86,10 @@ impl Aside {
         let shown_ms = self.shown.note(safety.highest_shown_height(), now_ms);
         let most = self.excused.plus(LAG_BATCHES + distance_batches(cx));
         let Some(since_ms) = self.since_ms else {
-            if takes_bare_parts(cx, safety) && safety.awaited_height() > most {
+            if takes_bare_parts(cx, safety)
+                && safety.awaited_height() > most
+                && self.lacks_honest_bundles(cx, safety)
+            {
                 let is_relapse = self.returned_ms.is_some_and(|at_ms| now_ms < at_ms + RELAPSE_MS);
                 let longer_ms = (2 * self.stay_ms).clamp(LEAST_STAY_MS, LONGEST_STAY_MS);
                 (self.since_ms, self.stay_ms) =
@@ -109,6 +112,24 @@ impl Aside {
                 high.height.max(safety.awaited_height()).plus(batches_made_in(cx.round_trip_ms));
         }
         most
+    }
+
+    /// Whether blocks that the others have certified still lack the bundles of more than f members. One of
+    /// those is honest and has sent them, so this member is slow. Byzantine members could otherwise make a
+    /// healthy one stand aside, by giving their bundles only to others.
+    fn lacks_honest_bundles(&self, cx: &Context, safety: &Safety) -> bool {
+        let blocks = safety.tree().ancestry(safety.signer().high_qc().ballot.block);
+        let blocks =
+            blocks.take_while(|(id, _)| id.height > self.excused.max(safety.tree().height()));
+        // Only a block that is linked to the log has been filled from the pool.
+        let certified = blocks.filter(|(id, _)| {
+            id.height <= safety.awaited_height() && safety.tree().state(id).is_some()
+        });
+        let lacking = certified.flat_map(|(_, node)| {
+            let places = node.contents().empty_places().into_iter();
+            places.map(|place| node.block().bundles[place].lane)
+        });
+        MemberSet::from_iter(lacking).len() > cx.committee.max_faulty()
     }
 }
 
