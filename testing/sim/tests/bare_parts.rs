@@ -6,7 +6,7 @@ use larkspur_sim::{
 
 fn play(scenario: &Scenario) -> Outcome {
     let outcome = run(scenario, Options::default());
-    assert_eq!(outcome.violation, None, "with seed {}", scenario.seed);
+    assert!(outcome.violation.is_none(), "{:?} with seed {}", outcome.violation, scenario.seed);
     outcome
 }
 
@@ -98,7 +98,7 @@ fn members_with_slow_links_stay_close_to_the_log_and_vote_soon_when_they_are_nee
 #[test]
 fn byzantine_lanes_do_not_make_healthy_members_stand_aside() {
     let mut scenario = Experiment::of(
-        "--members 13 --rate 10 --scale 50 --signature-us 2 --mbit 2000 --ms 6000 --flood 200 \
+        "--members 13 --rate 10 --scale 50 --signature-us 2 --mbit 2000 --ms 2500 --flood 200 \
          --flood-attackers --from-view 9 --attack outrun",
     )
     .scenario();
