@@ -277,6 +277,9 @@ These twenty decisions still shape the design. The sections after this one list 
 - [2461](2461-frames-in-pieces.md) Frames travel in pieces, each a sign of life, and a member whose payloads are stuck gives up the lead.
 - [2462](2462-cubic-until-it-falls-behind.md) BBR costs 25 ms, and CUBIC collapses under loss, so a link can change when it must. That is off by default, as it also moves busy links.
 - [2463](2463-a-budget-that-follows-the-uplinks-queue.md) Readers of the old log and posting share a budget that needs no setting.
+- [2660](2660-one-reader-of-whole-batches.md) A member fetches a batch that it has only bare or damaged, slowly for clients, and gives such an assignment to post back.
+- [2661](2661-what-keeps-up-downstream.md) The ledger's second index is 2% of its work, so it stays. A follower reads a fast log from eight members.
+- [2662](2662-verify-sums-of-shares-on-the-pool.md) Pairings leave the replica's thread, which then does a third less.
 - [2440](2440-check-signatures-on-arrival.md) Signatures are checked when a bundle arrives, which saves 3 to 20 ms in the simulator, and costs 13% more CPU for checks at a low rate. Fixed rows halved the rate of one busy lane, so its row still turns.
 
 ## Testing
