@@ -30,7 +30,7 @@ pub enum Cursor {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Reader {
     Client,
-    /// A member or follower that is itself looking for a batch. It is served only from this server's own
+    /// A member, a follower or a stripe that has other sources. It is served only from this server's own
     /// disk, or two nodes could ask each other for what neither has.
     Node,
 }

@@ -11,7 +11,7 @@ use futures::{
     stream::{self, BoxStream},
 };
 use larkspur_api::{
-    ChannelError, Code, MAX_MESSAGE_BYTES, Meter, Refusal, metered_channel,
+    ChannelError, Code, MAX_MESSAGE_BYTES, Meter, Refusal, STANDBY_HEADER, metered_channel,
     stripes::{Message, Stripes},
     v1::{
         FollowRequest, FollowSendersRequest, follow_request::From, follower_client::FollowerClient,
@@ -136,7 +136,8 @@ async fn open<T: Item>(
     let is_follower = source != Source::Ledger && !client.network.options.follower_urls.is_empty();
     let chosen = senders.as_ref().filter(|_| is_follower).map(Senders::encoded);
     let call = |stripe, request| {
-        let url = helper_of(stripe, &helpers).unwrap_or(url).clone();
+        let helper = helper_of(stripe, &helpers);
+        let (url, is_helper) = (helper.unwrap_or(url).clone(), helper.is_some());
         let (shared, meter, chosen) = (shared.clone(), meter.clone(), chosen.clone());
         async move {
             let channel = match is_striped || is_apart {
@@ -158,6 +159,11 @@ async fn open<T: Item>(
             } else {
                 let mut server =
                     MemberClient::new(channel).max_decoding_message_size(MAX_MESSAGE_BYTES);
+                let mut request = tonic::Request::new(request);
+                if is_helper {
+                    // One that had to fetch its batches would hold up every stripe.
+                    request.metadata_mut().insert(STANDBY_HEADER, 1.into());
+                }
                 server.follow(request).await?
             })
         }
