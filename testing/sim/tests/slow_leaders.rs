@@ -1,4 +1,4 @@
-//! Leaders that are slow but not dead, on machines that stall as real ones do.
+//! Leaders that are slow or frozen, on machines that stall as real ones do.
 
 use larkspur_proof::MemberId;
 use larkspur_protocol::View;
@@ -72,4 +72,19 @@ fn healthy_leaders_keep_their_terms_under_load_on_full_links_and_under_attack() 
         let figures = measure(&format!("--members 13 --ms 3000 --from-view 5 {flags}"));
         assert_eq!((figures.views, figures.deposed), (vec![], 0));
     }
+}
+
+/// Only the first one's view fails. Each of the others used to cost a change of view too (journal 2621).
+#[test]
+fn leaders_that_freeze_in_a_row_cost_one_view() {
+    let Figures { views, clients, .. } =
+        measure("--members 13 --rate 10 --outage frozen --row 4 --ms 2500");
+    assert_eq!(views.iter().filter(|(_, _, is_after_tc)| *is_after_tc).count(), 1);
+    assert!(clients.p99_ms < 450 && clients.refused_permille == 0);
+}
+
+#[test]
+fn attackers_that_pose_as_deputies_end_no_honest_view() {
+    let figures = measure("--members 13 --rate 10 --attack usurp --from-view 5 --ms 2000");
+    assert_eq!((figures.views, figures.deposed), (vec![], 0));
 }

@@ -103,6 +103,7 @@ impl Behavior for FalseComplaints {
             abstains_through: failed,
             objects_to_plan: true,
             late_ms: u8::MAX,
+            deputy: super::deputies::last_deputy(context, status.view),
         };
         context.broadcast(&Message::Complaint(complaint));
     }
