@@ -12,10 +12,8 @@ fn measure(flags: &str) -> Figures {
     figures
 }
 
-/// One that is as late, but does not fill its pipeline, leads for less than a second.
 #[test]
-#[should_panic(expected = "the slow leader kept its view")]
-fn known_issue_a_slow_leader_that_fills_its_pipeline_keeps_its_view() {
+fn a_slow_leader_that_fills_its_pipeline_loses_its_view_within_a_second() {
     let flags = "--members 13 --attack full-pipeline --from-view 2 --term-ms 2500 --ms 2000";
     let Figures { views, .. } = measure(&format!("{flags} --rate 10"));
     let (_, began_ms, _) = views[0];

@@ -65,19 +65,20 @@ impl Mempool {
         }
     }
 
-    /// Slow leaders (T10): since when a quorum has acknowledged this member's first bundle after
-    /// `proposed`. Only one that it has sent since it started counts, as all were sent that.
-    pub fn unproposed_since_ms(&self, me: MemberId, proposed: &ChainState) -> Option<u64> {
-        let tallies =
+    /// Slow leaders (T10): the load of this member's first bundle after `proposed`, and since when a quorum
+    /// has acknowledged it. Only one that it has sent since it started counts, as all were sent that.
+    pub fn unproposed(&self, me: MemberId, proposed: &ChainState) -> Option<(Load, u64)> {
+        let next =
             self.pool.lanes[me.index()].availability.next_tallies(proposed.cursors[me.index()]);
-        tallies.filter(|it| it.acknowledged.contains(me)).filter_map(|it| it.acknowledged_ms).min()
+        let sent = next.filter(|(_, tally)| tally.acknowledged.contains(me));
+        sent.filter_map(|(name, it)| Some((name.load, it.acknowledged_ms?))).min_by_key(|it| it.1)
     }
 
     /// Since when a leader has owed a commit after `committed`: of a due bundle (L5), or of a round.
     pub fn due_since_ms(&self, me: MemberId, committed: &ChainState) -> Option<u64> {
         let lanes = (0..).map(MemberId).zip(&self.pool.lanes).zip(&committed.cursors);
         let bundles_ms = lanes.flat_map(|((id, lane), &cursor)| {
-            let tallies = lane.availability.next_tallies(cursor);
+            let tallies = lane.availability.next_tallies(cursor).map(|(_, tally)| tally);
             // All were sent a bundle of its own that it holds, but perhaps not one from before a restart.
             let is_own = move |it: &Tally| id == me && it.acknowledged.contains(me);
             let due_ms = |it: &Tally| Some(it.due_ms?.max(lane.last_turn.reached_ms()));
