@@ -14,7 +14,7 @@ use super::{
     queue::{Held, Queue},
     stockpiles::LastTurn,
 };
-use crate::admission::cost;
+use crate::{admission::cost, scale::Growth};
 
 /// How long a lane that forged a signature is not acknowledged.
 const BARRED_MS: u64 = 60_000;
@@ -32,13 +32,21 @@ pub struct PooledLane {
     pub is_quiet: bool,
     pub shortage: Shortage,
     pub last_turn: LastTurn,
+    /// What it has lately added to the log (L12).
+    pub growth: Growth,
 }
 
 impl PooledLane {
     /// The bundle of this name, if it is known to be from the lane's own member.
     pub fn get(&self, name: &BundleRef) -> Option<&Arc<Bundle>> {
-        let held = self.acknowledged.get(name).or_else(|| self.waiting.get(name));
-        held.map(|it| &it.bundle).or_else(|| self.availability.tally(name)?.fetched.as_ref())
+        self.held(name)
+            .map(|it| &it.bundle)
+            .or_else(|| self.availability.tally(name)?.fetched.as_ref())
+    }
+
+    /// The same, if it has come over that member's own link.
+    pub fn held(&self, name: &BundleRef) -> Option<&Held> {
+        self.acknowledged.get(name).or_else(|| self.waiting.get(name))
     }
 
     /// Whether the lane's own member has sent a bundle at this cursor that is still here.
@@ -109,6 +117,7 @@ impl Pool {
             is_quiet: false,
             shortage: Shortage::default(),
             last_turn: LastTurn::default(),
+            growth: Growth::default(),
         };
         let most = Load::lane_limit(committee);
         Self { lanes: committee.ids().map(lane).collect(), limit: most + most }

@@ -9,7 +9,7 @@ use super::{
     availability::{Availability, Word},
     pool::Pool,
     selection::Selector,
-    stockpiles::Budget,
+    stockpiles::Budgets,
 };
 
 pub const SIZE: usize = 31;
@@ -23,6 +23,7 @@ pub struct Scene {
     /// Without punctual members, no bundle is scarce.
     pub punctual: MemberSet,
     pub budget_bytes: usize,
+    pub full_block: Load,
 }
 
 impl Scene {
@@ -34,6 +35,7 @@ impl Scene {
             selector: Selector::default(),
             punctual: MemberSet::default(),
             budget_bytes: 0,
+            full_block: Load::BASE_BLOCK,
         }
     }
 
@@ -70,9 +72,9 @@ impl Scene {
         cursors: &[Cursor],
         optimistic_bytes: usize,
     ) -> Vec<BundleRef> {
-        let limits = (Load::BASE_BLOCK, vec![optimistic_bytes; SIZE]);
-        let budget = Budget::new(self.punctual, SIZE, self.budget_bytes);
-        self.selector.select((&self.pool.lanes, cursors), limits, budget, 0).bundles
+        let limits = (self.full_block, vec![optimistic_bytes; SIZE]);
+        let budgets = Budgets::new(self.punctual, [self.budget_bytes; SIZE]);
+        self.selector.select((&self.pool.lanes, cursors), limits, budgets, 0).bundles
     }
 
     pub fn availability(&mut self) -> &mut Availability {

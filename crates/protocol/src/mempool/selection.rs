@@ -7,7 +7,7 @@ use larkspur_proof::MemberId;
 use larkspur_safety::Safety;
 
 use super::{
-    Mempool, advance::advance_bytes, availability::Tally, pool::PooledLane, stockpiles::Budget,
+    Mempool, advance::advance_bytes, availability::Tally, pool::PooledLane, stockpiles::Budgets,
 };
 use crate::context::Context;
 
@@ -28,7 +28,7 @@ pub struct Selection {
 /// What a leader remembers from one selection to the next.
 #[derive(Default)]
 pub struct Selector {
-    /// The lane whose turn it was when a block last became full, or used up the budget (L12).
+    /// The lane whose turn it was when a block last became full.
     cut_off: usize,
 }
 
@@ -46,8 +46,8 @@ impl Mempool {
             false => most_bytes.saturating_sub(lane.at_risk_bytes(from, to)),
         };
         let limits = (cx.full_block(), lanes.map(left).collect());
-        let budget = Budget::after(cx, safety, &self.pool.lanes, parent.ballot.block);
-        self.selector.select((&self.pool.lanes, &parent.cursors), limits, budget, now_ms)
+        let budgets = Budgets::after(cx, safety, &self.pool.lanes, parent.ballot.block);
+        self.selector.select((&self.pool.lanes, &parent.cursors), limits, budgets, now_ms)
     }
 
     /// Takes note of a newly committed block's bundles (L12).
@@ -96,15 +96,13 @@ impl Selector {
         &mut self,
         (lanes, cursors): (&[PooledLane], &[Cursor]),
         (most, mut advances): (Load, Vec<usize>),
-        mut budget: Budget,
+        mut budgets: Budgets,
         now_ms: u64,
     ) -> Selection {
         let size = cursors.len();
         let share = Load { transactions: most.transactions / size, bytes: most.bytes / size };
         let (mut turn_limit, mut turn_bundles) = (share, (BLOCK_BUNDLES / size).min(TURN_BUNDLES));
         let (mut cursors, mut bundles, mut load) = (cursors.to_vec(), Vec::new(), Load::default());
-        // The lane after the last that used the budget, and whether the budget held any lane back.
-        let (mut next_scarce, mut is_short) = (self.cut_off, false);
         for pass in 0.. {
             let before = bundles.len();
             for index in (0..size).map(|step| (self.cut_off + step) % size) {
@@ -112,11 +110,10 @@ impl Selector {
                 for name in lanes[index].run(cursors[index], now_ms).take(turn_bundles) {
                     let at_risk_bytes = lanes[index].availability.at_risk_bytes(name);
                     turn += name.load;
-                    if !turn.fits(turn_limit) || at_risk_bytes > advances[index] {
-                        break;
-                    }
-                    if !budget.allows(&lanes[index], name) {
-                        is_short = true;
+                    if !turn.fits(turn_limit)
+                        || at_risk_bytes > advances[index]
+                        || !budgets.allow(&lanes[index], name)
+                    {
                         break;
                     }
                     load += name.load;
@@ -125,9 +122,7 @@ impl Selector {
                         return Selection { bundles, is_full: true };
                     }
                     advances[index] -= at_risk_bytes;
-                    if budget.take(&lanes[index], name) {
-                        next_scarce = (index + 1) % size;
-                    }
+                    budgets.take(&lanes[index], name);
                     cursors[index] = name.cursor.next();
                     bundles.push(*name);
                 }
@@ -136,9 +131,6 @@ impl Selector {
                 break;
             }
             (turn_limit, turn_bundles) = (Load::BUNDLE_LIMIT, TURN_BUNDLES);
-        }
-        if is_short {
-            self.cut_off = next_scarce;
         }
         Selection { bundles, is_full: false }
     }

@@ -12,10 +12,7 @@ use larkspur_proof::{MemberId, MemberSet};
 use larkspur_safety::Safety;
 
 use super::{pool::PooledLane, selection::TURN_BUNDLES};
-use crate::context::Context;
-
-/// The budget for scarce bundles while the log has hardly grown.
-const LEAST_BUDGET_BYTES: usize = 1 << 20;
+use crate::{context::Context, scale::Appending};
 
 /// Some consecutive bundles of one lane.
 #[derive(Clone, Copy, Default)]
@@ -67,55 +64,72 @@ impl LastTurn {
 }
 
 /// What a leader may add to its chain of the *scarce* bundles: those that are available, but that some
-/// punctual member has not acknowledged.
-pub struct Budget {
+/// punctual member has not acknowledged. Each lane has its own budget, which no other can use up.
+pub struct Budgets {
     punctual: MemberSet,
-    /// By lane: what the uncommitted blocks have of it.
-    uncommitted: Vec<Run>,
-    left_bytes: usize,
+    /// By lane: its growth, and how much of its budget is used.
+    lanes: Vec<(usize, usize)>,
 }
 
-impl Budget {
-    /// For a child of `parent`. The whole budget is what the log has lately grown by in half of a
-    /// deadline, so attackers that withhold their acknowledgements cannot slow honest lanes for long.
+impl Budgets {
+    /// For a child of `parent`. A lane's budget is a turn, which the leader may owe, or what the lane has
+    /// lately added to the log in half of a deadline if that is more. So attackers that withhold their
+    /// acknowledgements cannot slow it for long.
     pub fn after(cx: &Context, safety: &Safety, lanes: &[PooledLane], parent: BlockId) -> Self {
-        let span_ms = (cx.tuning.timeout_ms * 2 / 5).max(3 * cx.round_trip_ms);
-        let left_bytes = cx.scale.recent_bytes(span_ms, cx.clock.now_ms).max(LEAST_BUDGET_BYTES);
-        let mut budget = Self::new(punctual(cx, lanes), lanes.len(), left_bytes);
+        let grown_bytes = lanes.iter().map(|lane| lane.growth.peak(cx.clock.now_ms).bytes);
+        let mut budgets = Self::new(punctual(cx, lanes), grown_bytes);
         let committed = safety.committed_state().ballot.block.height;
         let blocks = safety.tree().ancestry(parent).take_while(|(id, _)| id.height > committed);
-        for (_, node) in Vec::from_iter(blocks).into_iter().rev() {
-            for name in &node.block().bundles {
-                budget.take(&lanes[name.lane.index()], name);
-            }
+        for name in blocks.flat_map(|(_, node)| &node.block().bundles) {
+            budgets.take(&lanes[name.lane.index()], name);
         }
-        budget
+        budgets
     }
 
-    pub fn new(punctual: MemberSet, lanes: usize, left_bytes: usize) -> Self {
-        Self { punctual, uncommitted: vec![Run::default(); lanes], left_bytes }
+    pub fn new(punctual: MemberSet, grown_bytes: impl IntoIterator<Item = usize>) -> Self {
+        Self { punctual, lanes: grown_bytes.into_iter().map(|bytes| (bytes, 0)).collect() }
     }
 
-    /// Whether a lane's next bundle may be proposed. It always may within the lane's first uncommitted
-    /// turn, as the leader may owe that.
-    pub fn allows(&self, lane: &PooledLane, name: &BundleRef) -> bool {
-        !self.uncommitted[name.lane.index()].is_a_turn() || self.cost(lane, name) <= self.left_bytes
+    /// Whether a lane's next bundle may be proposed. One that the leader has not been sent either is known
+    /// to be scarce, and gets only the turn.
+    pub fn allow(&self, lane: &PooledLane, name: &BundleRef) -> bool {
+        let (grown_bytes, used_bytes) = self.lanes[name.lane.index()];
+        let grown_bytes = if lane.held(name).is_some() { grown_bytes } else { 0 };
+        used_bytes < grown_bytes.max(Load::BUNDLE_LIMIT.bytes) || !self.is_scarce(lane, name)
     }
 
-    /// Counts a lane's next bundle as proposed, and says whether it is scarce.
-    pub fn take(&mut self, lane: &PooledLane, name: &BundleRef) -> bool {
-        let cost = self.cost(lane, name);
-        self.left_bytes = self.left_bytes.saturating_sub(cost);
-        let run = &mut self.uncommitted[name.lane.index()];
-        *run = run.with(name.load);
-        cost > 0
+    /// Counts a bundle of an uncommitted block.
+    pub fn take(&mut self, lane: &PooledLane, name: &BundleRef) {
+        if self.is_scarce(lane, name) {
+            self.lanes[name.lane.index()].1 += name.load.bytes;
+        }
     }
 
-    fn cost(&self, lane: &PooledLane, name: &BundleRef) -> usize {
+    fn is_scarce(&self, lane: &PooledLane, name: &BundleRef) -> bool {
         let tally = lane.availability.tally(name).filter(|_| lane.availability.is_available(name));
-        let is_scarce =
-            tally.is_some_and(|it| it.acknowledged.intersection(self.punctual) != self.punctual);
-        if is_scarce { name.load.bytes } else { 0 }
+        tally.is_some_and(|it| it.acknowledged.intersection(self.punctual) != self.punctual)
+    }
+}
+
+/// Raises the budgets of the lanes that a newly sequenced block names. Bundles that were fetched, or that
+/// waited long for their quorum, do not count, so a stockpile does not raise the budget for the next.
+pub fn on_sequenced(
+    cx: &Context,
+    lanes: &mut [PooledLane],
+    bundles: &[BundleRef],
+    log_time_ms: u64,
+) {
+    let span_ms = (cx.tuning.timeout_ms * 2 / 5).max(3 * cx.round_trip_ms);
+    let mut loads = vec![Load::default(); lanes.len()];
+    for name in bundles {
+        let lane = &lanes[name.lane.index()];
+        let quorum_ms = lane.availability.tally(name).and_then(|it| it.acknowledged_ms);
+        if lane.held(name).is_some_and(|it| quorum_ms <= Some(it.arrived_ms + span_ms)) {
+            loads[name.lane.index()] += name.load;
+        }
+    }
+    for (lane, load) in lanes.iter_mut().zip(loads).filter(|(_, load)| load.bytes > 0) {
+        lane.growth.add(Appending { now_ms: cx.clock.now_ms, log_time_ms }, load, span_ms);
     }
 }
 

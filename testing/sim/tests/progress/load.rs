@@ -45,14 +45,17 @@ fn known_issue_a_stockpile_on_slow_links_deposes_honest_leaders() {
     assert_nobody_deposed(&play(&Experiment::of(flags).scenario()));
 }
 
-/// The attackers first fill their lanes, which raises the budget (L12).
+/// The attackers first fill their lanes, which raises their budgets (L12).
 #[test]
-#[should_panic(expected = "an honest leader was deposed")]
-fn known_issue_a_stockpile_after_a_high_load_deposes_an_honest_leader() {
-    let flags = "--members 16 --attack pumped-stockpile,abstain --from-view 8 --mbit 1000";
-    for seed in 0..4 {
-        assert_nobody_deposed(&play(&Experiment::of(&format!("{flags} --seed {seed}")).scenario()));
-    }
+fn a_stockpile_after_a_high_load_deposes_no_honest_leader() {
+    std::thread::scope(|scope| {
+        let runs = (0..4).map(|seed| (seed, PumpedStockpile)).chain([(0, PumpedAtLeaders)]);
+        for (seed, attack) in runs {
+            let flags = format!("--members 16 --attack {attack},abstain --from-view 8 --mbit 1000");
+            let scenario = Experiment::of(&format!("{flags} --seed {seed}")).scenario();
+            scope.spawn(move || assert_nobody_deposed(&play(&scenario)));
+        }
+    });
 }
 
 #[test]

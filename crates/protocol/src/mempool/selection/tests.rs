@@ -68,22 +68,23 @@ fn a_bundle_takes_less_of_a_leaders_optimism_the_more_honest_members_must_hold_i
     }
 }
 
-/// Three lanes have three full bundles each. Members 21 and on have acknowledged only those of the last lane.
+/// Three lanes have four bundles of over half a turn each. Members 21 and on have acknowledged only those
+/// of the last lane, and those of the first have not reached the leader.
 #[test]
-fn beyond_a_turn_of_each_lane_scarce_bundles_share_one_budget() {
-    let mut scene = Scene::new();
-    for (lane, sequence) in (0..3).flat_map(|lane| (0..3).map(move |nth| (lane, nth))) {
-        let name = scene.arrive(MemberId(lane), (1, sequence), Load::BUNDLE_LIMIT.transactions);
+fn each_lane_has_its_own_budget_for_scarce_bundles_and_the_others_need_none() {
+    let (mut scene, mut bytes) = (Scene::new(), 0);
+    for (lane, sequence) in (0..3).flat_map(|lane| (0..4).map(move |nth| (lane, nth))) {
+        let arrived_at = if lane == 0 { &mut Scene::new() } else { &mut scene };
+        let name = arrived_at.arrive(MemberId(lane), (1, sequence), 1_024);
         scene.say(if lane == 2 { 22 } else { 21 }, Word::Acknowledgement, name);
-        scene.budget_bytes = 3 * name.load.bytes;
+        bytes = name.load.bytes;
     }
     scene.punctual = MemberSet((1 << 22) - 1);
-    let counts = |scene: &mut Scene| {
+    scene.full_block = Load::BLOCK_LIMIT;
+    for (budget_bytes, expected) in [(0, [2, 2, 4]), (3 * bytes, [2, 3, 4])] {
+        scene.budget_bytes = budget_bytes;
         let proposed = scene.proposed(0);
-        [0, 1, 2].map(|lane| proposed.iter().filter(|it| it.lane.0 == lane).count())
-    };
-    assert_eq!(counts(&mut scene), [2, 1, 3]);
-    assert_eq!(counts(&mut scene), [1, 2, 3], "the lanes take turns");
-    scene.budget_bytes = 0;
-    assert_eq!(counts(&mut scene), [1, 1, 3]);
+        let counts = [0, 1, 2].map(|lane| proposed.iter().filter(|it| it.lane.0 == lane).count());
+        assert_eq!(counts, expected);
+    }
 }
