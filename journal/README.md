@@ -71,6 +71,8 @@ These twenty decisions still shape the design. The sections after this one list 
 - [800](800-derive-from-manifests.md) A bundle is named by its manifest, and deriving is a third faster. The bundle's version decides the batch's, so the release's blocks keep their headers.
 - [820](820-a-replica-enters-an-epoch-from-any-disk.md) An epoch ends with an empty batch, and a replica enters the next from any disk. The variants that fork or stall.
 - [2421](2421-a-slow-leader-hands-over.md) A slow leader hands over, by its own measure or when f+1 members ask. One late member no longer stretches any interval.
+- [2621](2621-a-deputy-leads-a-dead-leaders-view.md) A deputy leads the view of a leader that is gone, so ten frozen leaders in a row cost one change of view.
+- [2622](2622-a-budget-for-each-lane-and-full-pipelines.md) Each lane has its own budget for scarce bundles, and a full pipeline no longer hides a slow leader.
 - [2422](2422-each-lane-has-its-own-advance.md) Each lane has its own limit on optimistic proposals, so attackers cannot use up the others'. One heavy lane pays 14 ms.
 - [2441](2441-fetch-a-stockpile-first-and-owe-it-in-turns.md) Against stockpiles, members fetch before ordering, and a leader owes one turn of a lane at a time. Fetching alone was not enough, and the rest weakens the bound for busy lanes.
 - [2400](2400-version-11-and-the-upgrade.md) Protocol 11 reserves a bulk lane for each member, keeps every old header, and is reached by a change of committee.
@@ -133,6 +135,7 @@ These twenty decisions still shape the design. The sections after this one list 
 - [118](118-hedge-by-what-f-plus-one-members-do.md) The SDK judges a backlog by what more than f members do.
 - [2401](2401-what-closed-the-window.md) Cold connections and slow members closed the window. It now holds for a passing queue, and tests one that stays.
 - [2600](2600-two-lanes-in-place-of-the-window.md) A light and a bulk lane for each member were built in place of the window, and not kept.
+- [2620](2620-ordering-bulk-while-it-is-checked.md) Receipts let a leader order bulk bundles while they were checked. They went with the two lanes.
 - [2740](2740-attacks-on-the-two-lanes.md) The verdict by acknowledgements withstood an independent attack, and six rules around it did not.
 - [2741](2741-attacks-on-handovers-budgets-and-standing-aside.md) Byzantine members can outlast the handover of a slow leader, use up a busy lane's budget, and make healthy members stand aside.
 - [2601](2601-refuse-by-the-time-waited.md) Admission refuses what has waited for a second, in place of shedding, so bursts and sudden peaks stay whole.
