@@ -1,6 +1,6 @@
 # 2442. Model the verdict by acknowledgements
 
-**Members do not follow these rules yet.** They change a rule of safety (K2), so they were modelled first.
+**Members do not follow these rules yet.** They change a rule of safety (K2), so they were modelled first. They were later [built, and not kept](2640-the-verdict-by-acknowledgements-built-and-not-kept.md).
 
 ## The idea
 

@@ -275,7 +275,6 @@ These twenty decisions still shape the design. The sections after this one list 
 - [942](942-the-slowest-member-is-not-running.md) The slowest voter is short of CPU in everything that it does, and the SDK now avoids such members.
 - [870](870-the-pipeline-on-31-machines.md) What 31 machines showed of cheap blocks and of the pipeline.
 - [1180](1180-the-release-on-separate-machines.md) The targets, attacks, a power cut and a full backlog, with a machine for each member.
-- [2440](2440-check-signatures-on-arrival.md) Signatures are checked when a bundle arrives, which saves 3 to 20 ms for as many checks. Fixed rows halved the rate of one busy lane, so its row still turns.
 - [2460](2460-a-thread-for-the-replica-and-one-pool.md) The replica has a thread, and checks a lower priority. On one full machine the result was mixed.
 - [2461](2461-frames-in-pieces.md) Frames travel in pieces, each a sign of life, and a member whose payloads are stuck gives up the lead.
 - [2462](2462-cubic-until-it-falls-behind.md) BBR costs 25 ms, and CUBIC collapses under loss, so a link can change when it must. That is off by default, as it also moves busy links.
@@ -284,6 +283,8 @@ These twenty decisions still shape the design. The sections after this one list 
 - [2661](2661-what-keeps-up-downstream.md) The ledger's second index is 2% of its work, so it stays. A follower reads a fast log from eight members.
 - [2662](2662-verify-sums-of-shares-on-the-pool.md) Pairings leave the replica's thread, which then does a third less.
 - [2440](2440-check-signatures-on-arrival.md) Signatures are checked when a bundle arrives, which saves 3 to 20 ms in the simulator, and costs 13% more CPU for checks at a low rate. Fixed rows halved the rate of one busy lane, so its row still turns.
+- [2640](2640-the-verdict-by-acknowledgements-built-and-not-kept.md) Built and not kept: f+1 acknowledgements as the verdict on a bulk bundle. It was safe, and its bounds had three faults of progress.
+- [2642](2642-fewer-checks-under-a-high-load.md) Under a high load a lane has one spare checker, and none at a busy member. Every check is shared among threads.
 
 ## Testing
 
@@ -329,7 +330,7 @@ These twenty decisions still shape the design. The sections after this one list 
 - [2544](2544-real-packets-in-bench.md) `bench --loss` carries single packets in one network namespace, so that TCP itself is tested.
 - [2541](2541-two-members-to-a-core.md) Two idle members share a core in the tests, and the schedule follows measured times.
 - [2420](2420-the-simulator-gets-machines-that-stall.md) The simulator gets stalls, jitter, a sick member and costs for messages, and reproduces the collapse that real machines showed.
-- [2442](2442-model-the-verdict-by-acknowledgements.md) Not built yet: acknowledgements as the verdict on signatures. A model shows six rules that it needs.
+- [2442](2442-model-the-verdict-by-acknowledgements.md) Acknowledgements as the verdict on signatures, which members do not use. A model shows six rules that it needs.
 
 ## The repository
 

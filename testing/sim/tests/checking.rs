@@ -190,3 +190,12 @@ fn checks_are_done_while_a_bundle_waits_for_its_block() {
     let (free_ms, costly_ms) = (p50_ms(0), p50_ms(50));
     assert!(costly_ms < free_ms + 12, "{costly_ms} ms, and {free_ms} with free checks");
 }
+
+/// Four checks of each signature would take 86% of the members' time, and a spare's 108%.
+#[test]
+fn under_a_high_load_members_that_are_short_of_cpu_leave_out_their_spare_checks() {
+    let experiment =
+        Experiment::of("--members 13 --scale 50 --ms 2000 --rate 200 --signature-us 14");
+    let figures = experiment.figures(&run(&experiment.scenario(), Options::default()));
+    assert!(figures.clients.refused_permille == 0 && figures.clients.p50_ms < 300, "{figures}");
+}
