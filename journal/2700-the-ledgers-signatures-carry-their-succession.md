@@ -35,7 +35,28 @@ Four smaller choices:
 
 ## Numbers
 
-A signature grows by 245 bytes with a second Ed25519 key, and by 8.7 kB with a first ML-DSA key. A settlement proof then has 9.4 kB. The explorer's script grew from 196 to 227 kB.
+A signature grows by 245 bytes with a second Ed25519 key, and by 8.7 kB with a first ML-DSA key. A settlement proof of 1.1 kB then has 10 kB. The explorer's script grew from 196 to 227 kB.
+
+All timings are of a release build on four cores of a busy machine, which ran `larkspur dev --round-seconds 0.5` and the clients together. Nothing was timed with 31 members.
+
+`larkspur load --rate 10000 --seconds 12` ran before, during and after `sdk/replace-ledger-key.sh`, which kills the ledger, starts it with an ML-DSA key, and closes the epoch. That took 2.4 to 3.3 s.
+In all nine runs, `larkspur check` found 120,000 confirmed and settled, and none refused. The runs vary by more than the key does, so they show no cost of ML-DSA, and could not show one of a few milliseconds.
+
+| three runs each | p50, ms | p99, ms | longest gap, ms |
+|---|---|---|---|
+| Before | 46, 45, 55 | 71, 70, 83 | 39, 42, 42 |
+| During | 48, 56, 58 | 79, 98, 125 | 119, 145, 173 |
+| After | 46, 53, 53 | 72, 82, 81 | 42, 45, 41 |
+
+| worst of six runs, or of two for verifying | command line | Python | TypeScript in Node |
+|---|---|---|---|
+| Re-anchoring one proof, ms | 23 | 27 | 92 |
+| Re-anchoring 10,000, s | 0.81 | 1.05 | 1.04 |
+| Verifying a proof by the first key, ms | 0.09 | 0.19 | 0.22 |
+| By ML-DSA, with the new file | 0.17 | 0.32 | 1.06 |
+| By ML-DSA, with the first file | 0.36 | 0.59 | 2.31 |
+
+We also ran 260 of the ledger's tests once with a second Ed25519 key in place of the first. The two that failed assume a signature of 64 bytes, or compare a round with a copy under the first key.
 
 With the binary of `4e01fe61`: its members and ours complete the TLS handshake in both directions with only `X25519MLKEM768` allowed, and then tell each other their protocols. `epoch sign` refuses a plan of version 3 while its ledger runs.
 
