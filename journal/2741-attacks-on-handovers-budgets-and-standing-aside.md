@@ -12,10 +12,14 @@ Nothing was lost, and no answer was wrong. Three attacks cost time. Pairs are p5
 | `outrun` with 200,000 a second of honest load, or with a fast leader and little load | Nobody was refused. |
 | `false-bare-parts`: bare parts in place of whole batches, and changed bits | No harm in 106 seeds with drawn faults, of which 38 had a member take bare parts. |
 | `mistyped-order`, `old-bundles` | No position in the simulator. Four processes kept every promise, but `bench` does not look at the order of an attacker's own transactions. |
+| `split-deputies`: a leader shows its blocks to some members and gives up, and all attackers tell each member another story of whom to follow (T12). | No promise broken and nobody deposed in 302 seeds with drawn faults. Four such leaders in a row, of 13, gave a gap of at most 1.3 s in three runs, where four mute ones give 2 s. |
 | `first-bundles`: every bundle opens an incarnation, to get past the allowance. | 196/258, of 31 |
 
 The figures for `outrun` are of `--members 13 --rate 10 --scale 50 --signature-us 2 --mbit 2000 --ms 6000 --flood 200 --flood-attackers --from-view 9`, with clients that go to every member.
 `larkspur-sim measure` shows no refusal there, as its clients avoid a member that is not ready.
+
+The first three were then mended. A member now stands aside only if it lacks the bundles of more than f members. After that `outrun` got nothing refused at three loads, on links of 1 to 4 Gbit/s, though its victims still take bare parts.
+Four processes kept every promise under `outrun,desert,flood-lane`, and so did seven under `false-bare-parts,outrun` with a partition and a lost disk. Hardly any bare parts were taken in those two runs.
 
 **A short run may meet no Byzantine leader.** `bench` and `host` make the leaders of views 2 and 4 attackers, but view 2 can pass as members start. Shorten `term_ms`, and look at `attacker_views_led`.
 

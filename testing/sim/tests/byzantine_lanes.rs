@@ -1,4 +1,5 @@
-//! Byzantine members against the rules for slow leaders (T10), stockpiles (L12) and signed order (S6, S7).
+//! Byzantine members against the rules for slow leaders (T10), deputies (T12), stockpiles (L12) and signed
+//! order (S6, S7).
 
 use larkspur_protocol::View;
 use larkspur_sim::{Attack, Experiment, Figures, Options, Scenario, run};
@@ -44,5 +45,17 @@ fn no_bundle_of_any_version_gets_a_transaction_past_a_mistyped_predecessor() {
             _ => outcome.transactions > outcome.answers.len(),
         };
         assert!(has_arrived, "{attack} missed");
+    }
+}
+
+/// The attackers lead two views in a row. A mute leader costs a deadline for each, and these no more.
+#[test]
+fn leaders_that_split_members_between_themselves_and_their_deputies_depose_nobody() {
+    let flags = "--members 7 --rate 10 --term-ms 1000 --from-view 3 --row 2 --ms 3000";
+    for seed in 0..3 {
+        let Figures { views, clients, deposed, .. } =
+            measure(&format!("{flags} --seed {seed} --attack split-deputies,usurp"));
+        assert!(views.iter().any(|(view, ..)| *view > View(4)), "the attackers never led");
+        assert!(deposed == 0 && clients.refused_permille == 0 && clients.most_ms < 1_500);
     }
 }
