@@ -48,4 +48,4 @@ A bulk bundle could name the light cursor that it follows, but that is a new rul
 
 ## Worth reusing
 
-Refusing by the time waited, in place of shedding by a queue's length, is what kept the burst whole. A generous start cost light clients nothing only because they had a lane of their own.
+Refusing by the time waited, and not by a queue's length, is what kept the burst whole ([2601](2601-refuse-by-the-time-waited.md)). A generous start cost light clients nothing only because they had a lane of their own.

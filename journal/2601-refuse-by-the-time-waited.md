@@ -1,19 +1,25 @@
-# 2601. Refuse by the time waited, in place of shedding
+# 2601. Shed only what has waited for a second
 
 **The problem.** While work queued for over 15 ms, a member emptied every long queue in admission once more than its part of 110,000 transactions waited. But work queues in any burst, and at the start of any peak.
 On 31 machines the window thus refused 13,000 of a burst of 300,000 that it could carry, while [two lanes](2600-two-lanes-in-place-of-the-window.md) took it whole.
 
-**The change.** Admission refuses what has waited for a second while the lane was moving. Its clock stops while the lane gives no credit, so a stall is still waited out. Shedding is deleted, with its limit and its reading of the queues.
+**The change.** A queue is shed only once its oldest transaction has waited for a second.
 
-Each cell is one run of `larkspur-sim measure --members 10 --scale 1`, with the flood's p50/p99 in ms. The light client's figures stayed within 4 ms.
+**What failed.** We first deleted shedding, and refused what had waited for a second while the lane was moving ("admission: refuse what has waited for a second, in place of shedding").
+The backlog of a long stall then filled slow links just when members had to catch up. In the case of `a_member_recovers_within_the_bound_under_a_load_of_a_third_of_a_slow_link`, 7 seeds of 50 missed the liveness bound.
+None did before, and none does now. We had merged it before that test had run. The two lanes had the same rule, and we did not play that case with them.
 
-| flags | shedding | a second's wait |
-|---|---|---|
-| `--rate 2 --flood 400 --signature-us 2 --mbit 2600 --slow-start-ms 150 --ms 1500` | 503/741, **11.5% refused** | 533/738, none |
-| `--rate 20 --flood 3000 --flood-ms 100 --signature-us 4 --mbit 2000 --slow-start-ms 60 --ms 1500` | 520/844, **45% refused** | 674/923, none |
-| `--rate 2 --flood 500 --signature-us 12 --mbit 2000 --slow-start-ms 60 --ms 2000`, three times the capacity | 505/690, 61% refused | **1,059/1,391**, 58% |
+Each cell is one run of `larkspur-sim measure --members 10 --scale 1`, with the flood's p50/p99 in ms. The light client's median stayed within 10 ms.
+The last column also has fewer spare checks, which raised the last row's capacity by a third.
 
-The last row is the price: in the first seconds of a real overload, the overloading client's own transactions wait longer. One test required the median of a burst's confirmed part to stay under 300 ms, which shedding met by refusing the rest. It now requires that most of the burst is confirmed, within 1.5 s.
+| flags | shedding at once | no shedding | **after a second** |
+|---|---|---|---|
+| `--rate 2 --flood 400 --signature-us 2 --mbit 2600 --slow-start-ms 150 --ms 1500` | 503/741, 11.5% refused | 533/738, none | 536/744, none |
+| `--rate 20 --flood 3000 --flood-ms 100 --signature-us 4 --mbit 2000 --slow-start-ms 60 --ms 1500` | 520/844, 45% refused | 674/923, none | 675/925, none |
+| `--rate 2 --flood 500 --signature-us 12 --mbit 2000 --slow-start-ms 60 --ms 2000`, far over the capacity | 505/690, 61% refused | 1,059/1,391, 58% | 787/1,281, 50% |
+
+The last row is the price: in the first seconds of a real overload, the overloading client's own transactions wait longer.
+One test required the median of a burst's confirmed part to stay under 300 ms, which shedding met by refusing the rest. It now requires the whole burst within a second, and its median is 536.
 
 ## A faster slow start gains little
 

@@ -139,6 +139,8 @@ These twenty decisions still shape the design. The sections after this one list 
 - [2740](2740-attacks-on-the-two-lanes.md) The verdict by acknowledgements withstood an independent attack, and six rules around it did not.
 - [2741](2741-attacks-on-handovers-budgets-and-standing-aside.md) Byzantine members could outlast the handover of a slow leader, use up a busy lane's budget, and make healthy members stand aside.
 - [2601](2601-refuse-by-the-time-waited.md) Admission refuses what has waited for a second, in place of shedding, so bursts and sudden peaks stay whole.
+- [2741](2741-attacks-on-handovers-budgets-and-standing-aside.md) Byzantine members can outlast the handover of a slow leader, use up a busy lane's budget, and make healthy members stand aside.
+- [2601](2601-refuse-by-the-time-waited.md) Admission sheds only queues that are a second old, so bursts and sudden peaks stay whole. Deleting shedding broke recovery.
 - [2402](2402-larger-turns-in-admission.md) Admission takes turns of 1,024, and several at once from a long queue.
 
 ## Proofs, answers and evidence

@@ -6,8 +6,7 @@ use super::{TURN_TRANSACTIONS, credit::cost};
 use crate::Load;
 
 pub struct Queue<T> {
-    /// Each item has its size, and the time of service at which it came.
-    waiting: VecDeque<(T, usize, u64)>,
+    waiting: VecDeque<(T, Load)>,
     waiting_cost: u64,
     /// The numbers of its turns that have begun and not ended.
     pub turns: Range<u64>,
@@ -43,18 +42,22 @@ impl<T> Queue<T> {
         self.waiting_cost
     }
 
-    pub fn push(&mut self, item: T, bytes: usize, service_ms: u64) {
-        self.waiting_cost += cost(Load { transactions: 1, bytes });
-        self.waiting.push_back((item, bytes, service_ms));
+    pub fn push(&mut self, item: T, load: Load) {
+        self.waiting_cost += cost(load);
+        self.waiting.push_back((item, load));
     }
 
     pub fn front(&self) -> Option<Load> {
-        self.waiting.front().map(|&(_, bytes, _)| Load { transactions: 1, bytes })
+        self.waiting.front().map(|&(_, load)| load)
+    }
+
+    pub fn first(&self) -> Option<&T> {
+        self.waiting.front().map(|(item, _)| item)
     }
 
     pub fn pop(&mut self) -> Option<T> {
-        self.waiting_cost -= cost(self.front()?);
-        let (item, ..) = self.waiting.pop_front()?;
+        let (item, load) = self.waiting.pop_front()?;
+        self.waiting_cost -= cost(load);
         // The memory that a burst took is given back as it drains.
         if self.waiting.capacity() > 4 * self.waiting.len().max(256) {
             self.waiting.shrink_to(2 * self.waiting.len());
@@ -62,18 +65,16 @@ impl<T> Queue<T> {
         Some(item)
     }
 
-    /// `holds` gets the first item, and the time of service at which it came.
-    pub fn pop_if(&mut self, holds: impl Fn(&T, u64) -> bool) -> Option<T> {
-        let (item, _, service_ms) = self.waiting.front()?;
-        if holds(item, *service_ms) { self.pop() } else { None }
+    pub fn pop_if(&mut self, holds: impl Fn(&T) -> bool) -> Option<T> {
+        if holds(&self.waiting.front()?.0) { self.pop() } else { None }
     }
 
     /// Takes out the items that are `unwanted`.
     pub fn withdraw(&mut self, unwanted: impl Fn(&T) -> bool) -> Vec<T> {
         let mut withdrawn = Vec::new();
         self.waiting_cost = 0;
-        for (item, bytes, service_ms) in std::mem::take(&mut self.waiting) {
-            if unwanted(&item) { withdrawn.push(item) } else { self.push(item, bytes, service_ms) }
+        for (item, load) in std::mem::take(&mut self.waiting) {
+            if unwanted(&item) { withdrawn.push(item) } else { self.push(item, load) }
         }
         withdrawn
     }

@@ -76,6 +76,13 @@ impl Node {
         client.ready_with(address) * in_address.unwrap_or(1)
     }
 
+    /// For each client that is ready, how much is served in all for each unit that it is served.
+    pub fn slowdowns(&self) -> BTreeMap<u128, u64> {
+        let weights = || self.ready.iter().map(|(_, key)| (*key, self.children[key].weight));
+        let all: u128 = weights().map(|(_, weight)| weight).sum();
+        weights().map(|(client, weight)| (client, (all / weight) as u64)).collect()
+    }
+
     fn ready_with(&self, key: u128) -> u64 {
         let is_ready =
             self.children.get(&key).is_some_and(|it| self.ready.contains(&(it.start, key)));

@@ -22,6 +22,11 @@ impl Mempool {
         self.window.share(cx.me).min(cost(self.lane.sent_load()) + paced)
     }
 
+    /// The most that may wait for it, if work queues (L6).
+    pub fn backlog_limit(&self, cx: &Context, queue_ms: u64) -> Option<u64> {
+        self.window.backlog_limit((cx.me, cost(self.lane.load())), queue_ms, cx.full_block())
+    }
+
     /// Whether a bundle of its own has waited for a quorum's acknowledgements for half a deadline. Its
     /// link is then full, or there is no quorum. More bundles would only queue behind that one, where
     /// light clients cannot pass them.

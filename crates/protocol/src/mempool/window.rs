@@ -33,6 +33,9 @@ const LEAST: u64 = cost(Load::BASE_BLOCK) / 2;
 const PROVEN_MS: u64 = 250;
 /// That floor is only to carry the peak load, of which this is half a second.
 const PROVEN_MOST: u64 = 3 * cost(Load::BASE_BLOCK);
+/// How many full blocks may wait in all members' admission while work queues. That is 2.8 s of the peak
+/// load, so no shorter stall leaves as much. Under a high load it is half a second of that load (E7).
+const BACKLOG_BLOCKS: u64 = 16;
 /// The standing queue that a busy committee keeps: a tenth of the median latency that is promised
 /// (P3), which is about one block.
 pub const QUEUE_MS: u64 = 300 / 10;
@@ -213,6 +216,28 @@ impl Window {
             self.burst.saturating_sub(self.full_block().saturating_mul(passed_ms) / BURST_MS);
         self.ahead_of_pace > 0
             || (round_trip_ms < SHORT_TRIP_MS && 2 * self.burst > self.full_block())
+    }
+
+    /// The most that may wait for a lane that `holds` so much, if work queues at a quorum or at this
+    /// member. It is the lane's part of the committee's load, and at least an equal one. A queue on
+    /// the links counts once it has stood through a whole mean, as cold connections make one in any burst.
+    pub fn backlog_limit(
+        &self,
+        (lane, holds): (MemberId, u64),
+        own_queue_ms: u64,
+        full_block: Load,
+    ) -> Option<u64> {
+        let short_ms = if self.is_load_high { HIGH_LOAD_QUEUE_MS } else { QUEUE_MS / 2 };
+        let reading = self.last_step.map_or(Reading::default(), |(.., reading)| reading);
+        let has_stood = self.queued_ms >= SAMPLE_MS * SAMPLES as u64;
+        let queue_ms = if has_stood { reading.queue_ms } else { reading.work_queue_ms };
+        (own_queue_ms.max(queue_ms) > self.residual.ms() + short_ms).then(|| {
+            let uncertified = self.last_step.map_or(0, |(_, uncertified, _)| uncertified);
+            let own = holds + self.in_batches[lane.index()] + self.lately[lane.index()];
+            let all = own.max(uncertified + self.lately.iter().sum::<u64>());
+            let most = BACKLOG_BLOCKS * cost(full_block);
+            (most.saturating_mul(own) / all.max(1)).max(most / self.lately.len() as u64)
+        })
     }
 
     /// How much of a lane this member acknowledges (L4). It is above what an honest lane holds, as

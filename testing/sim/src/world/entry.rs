@@ -11,7 +11,8 @@ pub const ORDINARY: Flow = Flow { client: 1, address: 0, connection: 0 };
 pub const FLOODING: Flow = Flow { client: 2, address: 0, connection: 0 };
 
 pub struct Entry {
-    admission: Admission<(Flow, Transaction)>,
+    /// Each transaction has its flow, and the time at which it came.
+    admission: Admission<(Flow, Transaction, u64)>,
     lane_limit: Load,
     handed_over: Load,
 }
@@ -33,7 +34,7 @@ impl Entry {
         let (admitted, _) = self.admission.admit(flow, Terms::default(), sizes, now_ms);
         let refused = offered.split_off(admitted);
         let sized = offered.into_iter().map(|it| (Load::of(&it).bytes, it));
-        self.admission.enqueue(flow, sized.map(|(bytes, it)| ((flow, it), bytes)));
+        self.admission.enqueue(flow, sized.map(|(bytes, it)| ((flow, it, now_ms), bytes)));
         refused
     }
 
@@ -46,11 +47,14 @@ impl Entry {
         self.admission.has_turn()
     }
 
-    /// The ids of what is refused after a step, as it has waited for too long.
-    pub fn withdraw_overdue(&mut self) -> Vec<TxId> {
-        let overdue = self.admission.withdraw_overdue(|_| false);
-        overdue.iter().for_each(|(flow, it)| self.admission.release(*flow, Load::of(it)));
-        overdue.iter().map(|(_, transaction)| *transaction.id()).collect()
+    /// The ids of what is refused after a step, as too much waits.
+    pub fn shed(&mut self, status: &Status, now_ms: u64) -> Vec<TxId> {
+        let shed = status
+            .backlog_limit
+            .map(|limit| self.admission.shed(limit, |it| now_ms - it.2))
+            .unwrap_or_default();
+        shed.iter().for_each(|(flow, it, _)| self.admission.release(*flow, Load::of(it)));
+        shed.iter().map(|(_, transaction, _)| *transaction.id()).collect()
     }
 
     /// All that the credit allows. Checking signatures takes no time here, and a transaction's
@@ -59,7 +63,7 @@ impl Entry {
         let mut transactions = Vec::new();
         while self.admission.has_turn() {
             for mut slice in self.admission.begin_turn(now_ms) {
-                for (flow, transaction) in slice.items.drain(..) {
+                for (flow, transaction, _) in slice.items.drain(..) {
                     slice.handed_over += Load::of(&transaction);
                     self.admission.release(flow, Load::of(&transaction));
                     transactions.push(transaction);

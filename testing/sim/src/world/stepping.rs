@@ -85,9 +85,9 @@ impl World<'_> {
             process.lane_height = process.status.derived;
         }
         let (status, wait_ms) = (process.status, process.replica.wake_ms() - now.steady_ms);
-        let overdue = process.entry.withdraw_overdue();
-        self.clients.on_refused(host, &overdue);
-        self.flooder.on_refused(host, &overdue);
+        let shed = process.entry.shed(&status, now_ms);
+        self.clients.on_refused(host, &shed);
+        self.flooder.on_refused(host, &shed);
         let wait_ms = if process.entry.grant(&status) { 1 } else { wait_ms };
         self.watch_step(host, (&before, &status), now.steady_ms);
         self.outcome.work.note_step(status.connected, &actions);
