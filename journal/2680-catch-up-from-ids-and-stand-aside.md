@@ -65,11 +65,18 @@ We did not choose to keep taking clients while aside: members that stand aside a
 
 **A wrong guess.** We expected the loss of S9 to show as too few whole copies. It does not: the signers of a batch's first certificate have it whole, whether or not they voted. So the oracle also checks that no voter stores its block bare.
 
+## Tests
+
+With 31 simulated members, ten caught up from ids and twenty others then lost their disks, while nothing was posted. One whole copy was left. All had recovered and settled 10.5 s after the loss, so members do not go round the peers that have only ids for long.
+Both planted bugs, dropping voted payloads and taking bare parts before the fresh block, break the oracle's promise of durability.
+
 ## What is left
 
 - **It has not been timed on separate machines here.** A member whose bundles come 320 ms late under a high load now refuses its clients for a moment, where it used to delay them. On noisy machines that may happen too readily. `LAG_BATCHES` is the number to raise.
 - **A load that enters through at most f members makes nobody stand aside**, so it gets only the second row of the first table.
-- **A member that is short of CPU was not timed.** The simulator's sick members never fell behind at these rates.
+- **No gain has been shown for a member that is short of CPU.** The simulator's sick members never fell behind. With four unoptimised processes on three cores at 10,000 a second, one ran for 5% of the time until another was killed.
+  Its lag was 2.6 and 3.4 s with whole batches, and 2.6 and 2.2 s with bare parts. The gaps were 835 and 480, against 644 and 989. We did not find out why. At that rate the fixed cost of messages may be more than it had.
+  Time `slow_cpu` under a high load next. If it still lags, see whether it reads proposals so late that it never notices (R22).
 - **A restarted member still needs whole batches**, so one whose link is slower than the load stays away until the load falls.
 - **Under 500 Mbit/s of log, a slow member falls behind as before**, unless its operator lowers the setting. Safety does not depend on the load, so bare parts could be allowed whenever whole batches do not gain on the log.
 - Nothing fetches the missing payloads in the background, so a bare batch stays bare until it is pruned.
