@@ -40,6 +40,6 @@ With ten down, three sick members and five weak ones, 250,000 a second took 274/
 
 **The advance limits the window too.** With no effective limit, bulk lanes were 12 to 14 ms faster than the window. Under the window an acknowledgement waits for a batch of signatures and for a broadcast. Sending the leader its copy sooner might gain that much. We did not try it.
 
-Campaigns reached bulk lanes by giving two seeds in five a light lane of 1 to 8 transactions ("sim: play two seeds in five of every campaign in bulk lanes"). About 3,600 seeds of all twelve campaigns passed that way, on three commits.
+Campaigns reached bulk lanes by giving two seeds in five a light lane of 1 to 8 transactions ("sim: play two seeds in five of every campaign in bulk lanes"). About 3,500 seeds of all twelve campaigns passed, two in five of them that way, on two commits.
 
 The simulator's links still send a batch and a bundle in one queue, where real ones let the bundle pass. "sim: let urgent payloads overtake bulk ones, as links do" mends that. It changes every run on limited links, so the seeds of those known issues must be found again when it is taken.

@@ -30,7 +30,7 @@ It has not been timed on separate machines.
 
 ## What we had missed
 
-- A member counted its own suspicion only after it had looked for a deputy. If that suspicion completed the quorum, it timed out instead. A unit test found it, after 3,000 seeds had not, as it only costs time.
+- A member counted its own suspicion only after it had looked for a deputy. If that suspicion completed the quorum, it timed out instead. A unit test found it, after over 2,000 seeds had not, as it only costs time.
 - Three stories of old disks relied on a silent leader's view timing out, and one then never ended. Their leader now answers pings.
 - The oracle takes a failed view for an honest leader's only if both its own leader and the one followed are healthy.
 
