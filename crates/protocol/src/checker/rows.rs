@@ -13,8 +13,6 @@ use crate::context::Context;
 pub const RESERVES: usize = 3;
 /// A lane can do without this many of its checkers, unless work queues.
 const LEAST_SPARE: usize = 2;
-/// The same under a high load, where checks are the largest cost, and slow members are relieved (K4).
-const HIGH_LOAD_SPARE: usize = 1;
 /// A lane with fewer signatures in a block is no burden, whatever part of the block it is.
 const DOMINANT_SIGNATURES: usize = Load::BUNDLE_LIMIT.transactions / 2;
 
@@ -62,8 +60,7 @@ impl Rows {
         let is_working = |&it: &MemberId| cx.is_working(it) && !cx.peers.frozen.contains(it);
         let working: MemberSet = cx.committee.ids().filter(is_working).collect();
         let (needed, is_high) = (max_faulty + 1, cx.is_load_high());
-        let spare = match cx.pace.is_short_of_cpu() {
-            _ if is_high => HIGH_LOAD_SPARE,
+        let spare = match is_high || cx.pace.is_short_of_cpu() {
             true => LEAST_SPARE,
             false => LEAST_SPARE.max(needed * working.len().saturating_sub(quorum) / quorum),
         };
