@@ -121,8 +121,7 @@ impl Block {
         self.bundles.iter().map(|bundle| bundle.load).sum()
     }
 
-    /// The size limit (B5), which leaves no room for bulk lanes while verdicts go by member (K2). A TC
-    /// is bounded by its set of signers.
+    /// The size limit (B5). A TC is bounded by its set of signers.
     pub fn is_within_limits(&self) -> bool {
         let is_bounded = |plan: &Plan| {
             self.bundles.is_empty()
@@ -130,7 +129,6 @@ impl Block {
                 && plan.approvals.len().max(plan.acceptances.len()) <= Committee::MAX_SIZE
         };
         self.bundles.len() <= BLOCK_BUNDLES
-            && !self.bundles.iter().any(|name| name.lane.is_bulk())
             && self.recovery_nonces.len() <= BLOCK_RECOVERY_NONCES
             && self.tc.as_ref().is_none_or(|tc| tc.timeouts.len() == tc.signers.len())
             && self.plan.as_deref().is_none_or(is_bounded)

@@ -63,8 +63,7 @@ impl Checkpoint {
         let is_earlier = header.epoch < committee.epoch();
         let mut checkpoint = Self::from_bytes(bytes.clone()).ok().filter(|it| {
             let Self { state, history, next_file, .. } = it;
-            let is_own =
-                (header.epoch, state.cursors.len()) == (committee.epoch(), committee.size());
+            let is_own = (header.epoch, state.size()) == (committee.epoch(), committee.size());
             (is_own || is_earlier)
                 && next_file.0.is_some() == header.closes_epoch()
                 && (state.ballot.rank(), state.log_time_ms) == (header.rank(), header.log_time_ms)
@@ -78,8 +77,7 @@ impl Checkpoint {
             return Some(checkpoint);
         }
         // The origin (N7): lanes start afresh.
-        state.cursors = vec![Cursor::default(); committee.size()];
-        state.bulk_cursors = state.cursors.clone();
+        state.cursors = vec![Cursor::default(); 2 * committee.size()];
         if header.closes_epoch() {
             state.ballot = Ballot::origin(header);
         }
@@ -132,7 +130,7 @@ mod tests {
         assert!(read(&old, &closing, true).unwrap().state.is_closed());
         let Checkpoint { state, recovery_nonces, .. } = read(&new, &closing, true).unwrap();
         assert!(!state.is_closed() && recovery_nonces.is_empty());
-        assert_eq!((state.ballot, state.cursors.len()), (Ballot::origin(&closing), 7));
+        assert_eq!((state.ballot, state.size()), (Ballot::origin(&closing), 7));
     }
 
     #[test]
@@ -140,7 +138,7 @@ mod tests {
         let fixture = Fixture::new(100);
         let nonce = RecoveryNonce { member: MemberId(0), nonce: 0 };
         let mut state = ChainState::genesis(&fixture.committee);
-        state.bulk_cursors.fill(Cursor::default().next());
+        state.cursors.fill(Cursor::default().next());
         let checkpoint = Checkpoint {
             tc: Some(Arc::new(fixture.tc(View(1), Rank::default(), 0..100))),
             state: Arc::new(state),

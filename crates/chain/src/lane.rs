@@ -12,7 +12,35 @@ pub struct Lane(pub u8);
 
 codec_of_fields!(Lane { 0 });
 
+/// Which of a member's two lanes. As a number, it indexes an array of two.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LaneKind {
+    /// Its bundles are acknowledged on arrival, and ordered at once.
+    Light,
+    /// Its bundles are acknowledged once their signatures are known to be good, and ordered after that.
+    Bulk,
+}
+
+impl LaneKind {
+    /// Both, in the order of their numbers.
+    pub const ALL: [Self; 2] = [Self::Light, Self::Bulk];
+}
+
 impl Lane {
+    /// All lanes of a committee of this size, in the order of [`Self::index`].
+    pub fn all(size: usize) -> impl Iterator<Item = Self> + Clone {
+        let members = (0..size as u8).map(MemberId);
+        members.clone().map(Self::light).chain(members.map(Self::bulk))
+    }
+
+    /// One lane of a member of the committee.
+    pub const fn of(member: MemberId, kind: LaneKind) -> Self {
+        match kind {
+            LaneKind::Light => Self::light(member),
+            LaneKind::Bulk => Self::bulk(member),
+        }
+    }
+
     /// The light lane of a member of the committee.
     pub const fn light(member: MemberId) -> Self {
         Self(member.0)
@@ -31,6 +59,18 @@ impl Lane {
     /// Whether it is its member's bulk lane.
     pub const fn is_bulk(self) -> bool {
         self.0 & BULK_BIT != 0
+    }
+
+    /// Which of its member's lanes it is.
+    pub const fn kind(self) -> LaneKind {
+        if self.is_bulk() { LaneKind::Bulk } else { LaneKind::Light }
+    }
+
+    /// Its place among the lanes of a committee of this size: the light ones by member, and then the
+    /// bulk ones. A lane of no member has a place beyond them all.
+    pub fn index(self, size: usize) -> usize {
+        let member = self.member().index();
+        if member < size { self.kind() as usize * size + member } else { usize::MAX }
     }
 }
 

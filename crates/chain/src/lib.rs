@@ -65,7 +65,7 @@ pub use halt::Halt;
 pub use header_chain::{Discontinuity, HeaderChain};
 pub use jobs::{Deriver, Indexed, Indexer};
 pub use kept::Kept;
-pub use lane::Lane;
+pub use lane::{Lane, LaneKind};
 pub use larkspur_proof::{Rank, View};
 pub use leaders::{interleave, leader};
 pub use load::Load;

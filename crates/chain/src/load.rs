@@ -27,10 +27,19 @@ impl Load {
         Self { transactions: 1, bytes: transaction.bytes().len() }
     }
 
-    /// The most that one member holds in its own lane, unsequenced. Any quorum together can hold
+    /// The most that one member holds in its own lanes, unsequenced. Any quorum together can hold
     /// 480,000 transactions, so that 300,000 fit with f members down and the load uneven.
     pub fn lane_limit(committee: &Committee) -> Self {
         Self { transactions: 480_000 / committee.quorum(), bytes: (192 << 20) / committee.quorum() }
+    }
+
+    /// What is left after `other`, by each number.
+    #[must_use]
+    pub fn saturating_sub(self, other: Self) -> Self {
+        Self {
+            transactions: self.transactions.saturating_sub(other.transactions),
+            bytes: self.bytes.saturating_sub(other.bytes),
+        }
     }
 
     /// Whether both numbers are within `limit`'s.

@@ -28,10 +28,8 @@ pub struct ChainState {
     pub closed_ms: u64,
     /// The last height that it settled.
     pub settled_height: Height,
-    /// Where each member's light lane goes on.
+    /// Where each lane goes on, by [`Lane::index`].
     pub cursors: Vec<Cursor>,
-    /// Where its bulk lane does.
-    pub bulk_cursors: Vec<Cursor>,
     /// Whether this block or an ancestor closes the epoch.
     pub closing: Closing,
 }
@@ -50,10 +48,9 @@ impl Codec for ChainState {
         self.inbox.write(out);
         self.closed_ms.write(out);
         self.settled_height.write(out);
-        let has_bulk = self.has_bulk();
-        (codec::length(self.cursors.len()) | if has_bulk { HAS_BULK } else { 0 }).write(out);
-        let bulk = self.bulk_cursors.iter().filter(|_| has_bulk);
-        self.cursors.iter().chain(bulk).for_each(|cursor| cursor.write(out));
+        let (size, has_bulk) = (self.size(), self.has_bulk());
+        (codec::length(size) | if has_bulk { HAS_BULK } else { 0 }).write(out);
+        self.cursors[..if has_bulk { 2 * size } else { size }].iter().for_each(|it| it.write(out));
     }
 
     fn read(input: &mut Bytes) -> Result<Self, Error> {
@@ -66,16 +63,15 @@ impl Codec for ChainState {
             closed_ms: Codec::read(input)?,
             settled_height: Codec::read(input)?,
             cursors: Vec::new(),
-            bulk_cursors: Vec::new(),
             closing: Closing::default(),
         };
         let count = u32::read(input)?;
         let mut read = || Result::from_iter((0..count & !HAS_BULK).map(|_| Cursor::read(input)));
         state.cursors = read()?;
-        state.bulk_cursors = match count & HAS_BULK {
+        state.cursors.extend(match count & HAS_BULK {
             0 => vec![Cursor::default(); state.cursors.len()],
             _ => read()?,
-        };
+        });
         if state.has_bulk() != (count & HAS_BULK != 0) {
             return Err(Error::Malformed("a state lists bulk lanes that are all at their start"));
         }
@@ -99,20 +95,23 @@ impl ChainState {
             inbox: Digest::ZERO,
             closed_ms: 0,
             settled_height: Height(0),
-            cursors: vec![Cursor::default(); committee.size()],
-            bulk_cursors: vec![Cursor::default(); committee.size()],
+            cursors: vec![Cursor::default(); 2 * committee.size()],
             closing: Closing::default(),
         }
     }
 
     /// Where a lane goes on, if the committee has it.
     pub fn cursor(&self, lane: Lane) -> Option<Cursor> {
-        let cursors = if lane.is_bulk() { &self.bulk_cursors } else { &self.cursors };
-        cursors.get(lane.member().index()).copied()
+        self.cursors.get(lane.index(self.size())).copied()
+    }
+
+    /// How many members its committee has.
+    pub(crate) fn size(&self) -> usize {
+        self.cursors.len() / 2
     }
 
     fn has_bulk(&self) -> bool {
-        self.bulk_cursors.iter().any(|&cursor| cursor != Cursor::default())
+        self.cursors[self.size()..].iter().any(|&cursor| cursor != Cursor::default())
     }
 
     /// Whether the chain has a closing block, so that no later block becomes a batch (N2).
@@ -165,9 +164,7 @@ impl ChainState {
 
         // Lane continuity (B4): each lane goes on where it left off.
         for bundle in &block.bundles {
-            let cursors =
-                if bundle.lane.is_bulk() { &mut state.bulk_cursors } else { &mut state.cursors };
-            let cursor = cursors.get_mut(bundle.lane.member().index())?;
+            let cursor = state.cursors.get_mut(bundle.lane.index(self.size()))?;
             *cursor = cursor.admits(bundle.cursor).then(|| bundle.cursor.next())?;
         }
 
@@ -216,21 +213,15 @@ mod tests {
         let (start, next) = (Some(Cursor::default()), Some(Cursor::default().next()));
         assert_eq!([short.cursor(light), short.cursor(bulk)], [next, start]);
         assert_eq!([long.cursor(light), long.cursor(bulk)], [start, next]);
-        assert_eq!(after(Lane::bulk(MemberId(4))), None);
+        assert_eq!([Lane::light, Lane::bulk].map(|lane| after(lane(MemberId(4)))), [None, None]);
 
-        let cursors = short.cursors.to_bytes();
+        let cursors = short.cursors[..4].to_vec().to_bytes();
         assert!(short.to_bytes().ends_with(&cursors));
         assert_eq!(ChainState::from_bytes(short.to_bytes()), Ok(short.clone()));
         assert_eq!(ChainState::from_bytes(long.to_bytes()), Ok(long));
         let mut padded = [short.to_bytes(), vec![0; cursors.len() - 4]].concat();
         padded[short.to_bytes().len() - cursors.len()] |= 0x80;
         assert!(ChainState::from_bytes(padded).is_err());
-    }
-
-    #[test]
-    fn no_block_may_name_a_bulk_lane() {
-        assert!(block_with(&[Lane::light(MemberId(2))]).is_within_limits());
-        assert!(!block_with(&[Lane::bulk(MemberId(2))]).is_within_limits());
     }
 
     #[test]

@@ -29,7 +29,7 @@ impl Urgency {
     /// Call it before the event is handled.
     pub fn of(event: &Event, safety: &Safety) -> Self {
         match event {
-            Event::Submit(_) => Self::IfBundleIsDue,
+            Event::Submit(_) | Event::SubmitBulk(_) => Self::IfBundleIsDue,
             Event::FinalWanted => Self::Never,
             Event::Message(_, message) => match message {
                 Message::Bundle(_) => Self::IfContentsAreMissing,

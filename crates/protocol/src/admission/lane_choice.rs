@@ -8,21 +8,12 @@
 use std::{collections::BTreeMap, num::NonZero};
 
 use super::{Flow, cost};
-use crate::Load;
+use crate::{LaneKind, Load};
 
 /// The most that a light lane holds unsequenced, which is about 8,000 ordinary transactions a second.
 const LIGHT_ROOM: Load = Load { transactions: 1_024, bytes: 384 << 10 };
 /// Each move costs the flow a pause, so it returns only when it has been light for this long.
 const RETURN_MS: u64 = 1_000;
-
-/// One of a member's two lanes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum LaneKind {
-    /// Ordered at once.
-    Light,
-    /// Ordered once its work is done.
-    Bulk,
-}
 
 struct Placement {
     weight: NonZero<u16>,

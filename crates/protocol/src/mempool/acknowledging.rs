@@ -1,10 +1,10 @@
 //! What members tell each other about bundles: acknowledgements (L4) and reports (L5).
 
 use larkspur_chain::{BundleRef, Cursor, Lane};
-use larkspur_proof::MemberId;
+use larkspur_proof::{MemberId, MemberSet};
 use larkspur_safety::Safety;
 
-use super::{Mempool, availability::Word, is_unsequenced, pool::PooledLane};
+use super::{Mempool, availability::Word, is_unsequenced, pool::PooledLane, sequenced};
 use crate::{
     Acknowledgements, Recipient, context::Context, lag::is_far_behind, message::NonVoting,
 };
@@ -29,7 +29,7 @@ impl Mempool {
         for name in held.into_iter().filter(|name| is_unsequenced(safety, name)) {
             let lane = &mut self.pool[name.lane];
             if lane.availability.add(from, Word::Acknowledgement, name, now_ms)
-                && name.lane.member() == cx.me
+                && name.lane == Lane::light(cx.me)
                 && let Some(sent_ms) = lane.arrived_ms(&name)
             {
                 self.queueing.on_acknowledged(from, now_ms - sent_ms, now_ms);
@@ -40,19 +40,40 @@ impl Mempool {
         }
     }
 
-    /// Acknowledges all that it may (L4), and reports what has waited `report_after_ms` (L5).
+    /// Acknowledges the light bundles that it may (L4), and reports what has waited
+    /// `report_after_ms` (L5).
     pub fn acknowledge(&mut self, cx: &Context, safety: &Safety, report_after_ms: u64) {
-        for (id, &committed) in cx.committee.ids().zip(&safety.committed_state().cursors) {
-            self.acknowledge_lane(cx, safety, id);
-            let availability = &mut self.pool.lanes[id.index()].availability;
+        let lanes = Lane::all(cx.committee.size());
+        for (lane, &committed) in lanes.zip(&safety.committed_state().cursors) {
+            if !lane.is_bulk() {
+                self.acknowledge_light(cx, safety, lane.member());
+            }
+            let availability = &mut self.pool[lane].availability;
             for name in availability.take_reports(&cx.clock, committed, report_after_ms) {
                 self.say(cx, Word::Report, name);
             }
         }
     }
 
-    pub(super) fn acknowledge_lane(&mut self, cx: &Context, safety: &Safety, id: MemberId) {
-        let sequenced = safety.tree().root().cursors[id.index()];
+    /// Acknowledges the bulk bundles whose clients' signatures are known to be good (L4), in any order.
+    /// `is_good` gets a bundle's name, and who has acknowledged that. Admission has checked its own.
+    pub fn acknowledge_bulk(
+        &mut self,
+        cx: &Context,
+        is_good: impl Fn(&BundleRef, MemberSet) -> bool,
+    ) {
+        for lane in cx.committee.ids().map(Lane::bulk) {
+            let names = self.unacknowledged(cx, lane).map(|(bundle, _)| *bundle.name());
+            let good = names.filter(|it| lane.member() == cx.me || is_good(it, self.holders(it)));
+            for name in Vec::from_iter(good) {
+                self.pool[lane].promise(name.cursor);
+                self.say(cx, Word::Acknowledgement, name);
+            }
+        }
+    }
+
+    pub(super) fn acknowledge_light(&mut self, cx: &Context, safety: &Safety, id: MemberId) {
+        let sequenced = sequenced(safety, Lane::light(id));
         let allowance = if id == cx.me { u64::MAX } else { self.window.allowance(id) };
         while let Some(name) = self.pool.acknowledge(id, (sequenced, allowance), cx.clock.now_ms) {
             self.say(cx, Word::Acknowledgement, name);
@@ -97,9 +118,11 @@ impl Mempool {
         let stuck = self.pool.lanes.iter().filter(|lane| lane.is_stuck_since(then_ms));
         let names = Acknowledgements::MAX_NAMES / cx.committee.size();
         send(cx, Recipient::All, Acknowledgements { queue_ms, ..said(cx.me, stuck, names) });
-        let own = &self.pool.lanes[cx.me.index()];
         for peer in cx.peers.heard().iter().filter(|&peer| !self.withholding.applies_to(peer)) {
-            self.retransmission.ask(cx, (&self.lane, own), peer, then_ms);
+            for (lane, retransmission) in self.own.iter().zip(&mut self.retransmission) {
+                let pooled = &self.pool[Lane::of(cx.me, lane.kind)];
+                retransmission.ask(cx, (lane, pooled), peer, then_ms);
+            }
         }
     }
 
@@ -117,8 +140,7 @@ impl Mempool {
         (lane, attempt, mut cursors): (Lane, u64, Vec<Cursor>),
     ) {
         let Some(pooled) = self.pool.get(lane).filter(|_| lane.member() == from) else { return };
-        let sequenced = &safety.tree().root().cursors;
-        cursors.retain(|&cursor| cursor >= sequenced[from.index()] && !pooled.has_received(cursor));
+        cursors.retain(|&cursor| cursor >= sequenced(safety, lane) && !pooled.has_received(cursor));
         if !cursors.is_empty() && !is_far_behind(safety) {
             cx.outbox.send(Recipient::One(from), NonVoting::Lost(lane, attempt, cursors));
         }
@@ -131,8 +153,9 @@ impl Mempool {
         from: MemberId,
         (lane, attempt, cursors): (Lane, u64, &[Cursor]),
     ) {
-        if lane == Lane::light(cx.me) {
-            self.retransmission.on_lost(cx, &self.lane, from, (attempt, cursors));
+        if lane.member() == cx.me {
+            let kind = lane.kind() as usize;
+            self.retransmission[kind].on_lost(cx, &self.own[kind], from, (attempt, cursors));
         }
     }
 }

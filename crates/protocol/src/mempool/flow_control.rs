@@ -1,6 +1,6 @@
 //! How much this member's lane may hold, by the congestion window (L6).
 
-use larkspur_chain::{BundleRef, Load};
+use larkspur_chain::{BundleRef, Lane, Load};
 use larkspur_proof::{MemberId, MemberSet};
 use larkspur_safety::Safety;
 
@@ -19,12 +19,12 @@ impl Mempool {
             true => 0,
             false => self.window.paced(cx.me, interval_ms, round_trip_ms),
         };
-        self.window.share(cx.me).min(cost(self.lane.sent_load()) + paced)
+        self.window.share(cx.me).min(cost(self.own[0].sent_load()) + paced)
     }
 
     /// The most that may wait for it, if work queues (L6).
     pub fn backlog_limit(&self, cx: &Context, queue_ms: u64) -> Option<u64> {
-        self.window.backlog_limit((cx.me, cost(self.lane.load())), queue_ms, cx.full_block())
+        self.window.backlog_limit((cx.me, cost(self.own[0].load())), queue_ms, cx.full_block())
     }
 
     /// Whether a bundle of its own has waited for a quorum's acknowledgements for half a deadline. Its
@@ -35,7 +35,7 @@ impl Mempool {
         let wait_ms = LEAST_REPEAT_MS.max(REPEAT_ROUND_TRIPS * cx.round_trip_ms);
         let is_old =
             |name: &&_| own.arrived_ms(name).is_some_and(|it| it + wait_ms < cx.clock.now_ms);
-        let names = self.lane.sent().map(|bundle| bundle.name());
+        let names = self.own[0].sent().map(|bundle| bundle.name());
         names
             .take_while(is_old)
             .any(|name| !self.is_available(name) && !self.awaits_far_members(cx, name))
@@ -67,12 +67,12 @@ impl Mempool {
         round_trip_ms: u64,
     ) {
         let now_ms = cx.clock.now_ms;
-        self.lateness.review(cx, &self.pool.lanes);
+        self.lateness.review(cx, &self.pool);
         self.queueing.on_reported(cx.me, queue_ms, now_ms);
         let working = cx.committee.ids().filter(|&member| cx.is_working(member)).collect();
         let quiet = cx.peers.unheard_for(cx.pace.extend(cx.tuning.silence_ms / 3), now_ms);
-        for (id, lane) in cx.committee.ids().zip(&mut self.pool.lanes) {
-            lane.is_quiet = quiet.contains(id);
+        for (id, lane) in Lane::all(cx.committee.size()).zip(&mut self.pool.lanes) {
+            lane.is_quiet = quiet.contains(id.member());
         }
         let since_ms = now_ms.saturating_sub(cx.tuning.timeout_ms.max(4 * round_trip_ms));
         let unsequenced = self.pool.lanes.iter().map(|lane| lane.cost_in_flight(since_ms)).sum();
@@ -84,7 +84,7 @@ impl Mempool {
         let most = self.window.share(cx.me).min(cost(Load::lane_limit(&cx.committee)));
         let reading = Reading {
             unsequenced,
-            is_lane_slack: 2 * cost(self.lane.load()) < most,
+            is_lane_slack: 2 * cost(self.own[0].load()) < most,
             queue_ms: self.queueing.of_quorum_ms(working, now_ms),
             work_queue_ms: self.queueing.of_work_ms(working, now_ms),
             round_trip_ms,

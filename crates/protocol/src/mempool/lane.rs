@@ -1,8 +1,8 @@
-//! A member's own lane: what it has taken in, until that is sequenced.
+//! One of a member's own lanes: what it has taken in, until that is sequenced.
 
 use std::{collections::VecDeque, sync::Arc};
 
-use larkspur_chain::{Bundle, Cursor, Load};
+use larkspur_chain::{Bundle, Cursor, LaneKind, Load};
 use larkspur_proof::Transaction;
 
 use crate::{clock::Clock, limits::LANE_BUNDLES};
@@ -11,7 +11,7 @@ use crate::{clock::Clock, limits::LANE_BUNDLES};
 const SALT_BITS: u32 = 20;
 
 pub struct OwnLane {
-    limit: Load,
+    pub kind: LaneKind,
     salt: u64,
     load: Load,
     /// Not in a bundle yet.
@@ -25,9 +25,9 @@ pub struct OwnLane {
 }
 
 impl OwnLane {
-    pub fn new(limit: Load, random: u64) -> Self {
+    pub fn new(kind: LaneKind, random: u64) -> Self {
         Self {
-            limit,
+            kind,
             salt: random % (1 << SALT_BITS),
             load: Load::default(),
             waiting: VecDeque::new(),
@@ -57,10 +57,10 @@ impl OwnLane {
         self.sent.iter().flat_map(|bundle| bundle.transactions()).chain(&self.waiting)
     }
 
-    /// Takes a transaction, or hands it back if the lane is full.
-    pub fn push(&mut self, transaction: Transaction) -> Result<(), Transaction> {
+    /// Takes a transaction, or hands it back if the lane would hold more than `limit`.
+    pub fn push(&mut self, transaction: Transaction, limit: Load) -> Result<(), Transaction> {
         let load = Load::of(&transaction);
-        if !(self.load + load).fits(self.limit) || !load.fits(Load::BUNDLE_LIMIT) {
+        if !(self.load + load).fits(limit) || !load.fits(Load::BUNDLE_LIMIT) {
             return Err(transaction);
         }
         self.load += load;

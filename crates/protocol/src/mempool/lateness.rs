@@ -3,11 +3,12 @@
 //!
 //! A copy that is fetched over a full link only lengthens its queue, so that more bundles are late,
 //! and are fetched too. A lane is late by the time since a quorum acknowledged the next bundle that it
-//! has yet to bring. Of f+1 lanes one is honest, so Byzantine members cannot make up a lateness.
+//! has yet to bring. Of f+1 late members one is honest, so Byzantine members cannot make up a lateness.
 
+use larkspur_chain::{Lane, LaneKind};
 use larkspur_safety::tally::nth_highest;
 
-use super::pool::PooledLane;
+use super::pool::Pool;
 use crate::context::Context;
 
 /// No bundle is awaited for longer than this. The committee is then 48 batches ahead, and the member
@@ -22,11 +23,14 @@ pub struct Lateness {
 }
 
 impl Lateness {
-    /// Patience is twice the lateness of f+1 lanes, as others may be later.
-    pub fn review(&mut self, cx: &Context, lanes: &[PooledLane]) {
+    /// Patience is twice the lateness of f+1 members' lanes, as others may be later.
+    pub fn review(&mut self, cx: &Context, pool: &Pool) {
         let now_ms = cx.clock.now_ms;
         let heard = cx.peers.heard();
-        let late = heard.iter().filter_map(|id| lanes[id.index()].awaited_since_ms());
+        let since_ms = |id, kind| pool[Lane::of(id, kind)].awaited_since_ms();
+        let late = heard
+            .iter()
+            .filter_map(|id| LaneKind::ALL.iter().filter_map(|&kind| since_ms(id, kind)).min());
         let late_ms =
             nth_highest(late.map(|ms| now_ms - ms), cx.committee.max_faulty() + 1).unwrap_or(0);
         let peak_ms = MOST_MS.min(2 * late_ms);

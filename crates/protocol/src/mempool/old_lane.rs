@@ -1,5 +1,7 @@
 //! Carrying a member's own transactions from one epoch into the next (N9).
 
+use std::iter;
+
 use larkspur_chain::Checkpoint;
 use larkspur_proof::{Entries, MemberId, Transaction, codec::Codec};
 use larkspur_safety::Safety;
@@ -7,9 +9,9 @@ use larkspur_safety::Safety;
 use super::{Mempool, lane::OwnLane, pass_own_bundles};
 use crate::{context::Context, time::Belief};
 
-/// A member's lane of an epoch that has closed.
+/// A member's lanes of an epoch that has closed.
 pub struct OldLane {
-    lane: OwnLane,
+    lanes: [OwnLane; 2],
     epoch: u64,
     member: MemberId,
     /// Its view of a jump of its clock, which goes to the same replica (T5).
@@ -17,10 +19,10 @@ pub struct OldLane {
 }
 
 impl OldLane {
-    /// Its transactions, in order. If the log has not reached the closing header, some of them may
+    /// Their transactions, in each lane's order. If the log has not reached the closing header, some of them may
     /// be in the batches that it lacks.
     pub fn transactions(&self) -> impl DoubleEndedIterator<Item = &Transaction> {
-        self.lane.transactions()
+        self.lanes.iter().flat_map(OwnLane::transactions)
     }
 }
 
@@ -28,7 +30,7 @@ impl Mempool {
     /// A member that still has an earlier lane has not joined this epoch, and has taken nothing in.
     pub fn into_old_lane(self, cx: &Context) -> OldLane {
         let own =
-            OldLane { lane: self.lane, epoch: cx.committee.epoch(), member: cx.me, clock: None };
+            OldLane { lanes: self.own, epoch: cx.committee.epoch(), member: cx.me, clock: None };
         self.old_lane.unwrap_or(own)
     }
 
@@ -36,7 +38,8 @@ impl Mempool {
     /// left. One that was excluded must not go out again, or it could follow what came after it (L2).
     pub fn inherit(&mut self, safety: &Safety, old: OldLane) {
         match safety.log().last().epoch_of_child().is_some_and(|(next, _)| next > old.epoch) {
-            true => self.lane.reopen(old.transactions()),
+            true => iter::zip(&mut self.own, &old.lanes)
+                .for_each(|(new, old)| new.reopen(old.transactions())),
             false => self.old_lane = Some(old),
         }
     }
@@ -51,10 +54,8 @@ impl Mempool {
         let Some(mut old) = self.old_lane.take() else { return };
         let batch = safety.last_certified().filter(|batch| batch.header().epoch == old.epoch);
         let checkpoint = batch.and_then(|it| Checkpoint::from_bytes(it.checkpoint.clone()).ok());
-        if let Some(cursor) =
-            checkpoint.and_then(|it| it.state.cursors.get(old.member.index()).copied())
-        {
-            pass_own_bundles(cx, safety, (&mut old.lane, cursor), entries);
+        if let Some(Checkpoint { state, .. }) = checkpoint {
+            pass_own_bundles(cx, safety, (&mut old.lanes, old.member), (&state, entries));
         }
         self.inherit(safety, old);
     }

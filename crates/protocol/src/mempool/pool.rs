@@ -26,6 +26,8 @@ pub struct PooledLane {
     waiting: Queue,
     /// What this member has promised to keep. At the bound it acknowledges no more.
     pub acknowledged: Queue,
+    /// For each of those two queues.
+    limit: Load,
     pub availability: Availability,
     pub barred_until_ms: u64,
     /// Whether its member may have failed while it was sending its last bundle to everyone (L8).
@@ -66,6 +68,22 @@ impl PooledLane {
         held.map(|it| (&it.bundle, it.arrived_ms))
     }
 
+    /// The waiting bundles that there is room to acknowledge, in order, and when each arrived.
+    pub fn unacknowledged(&self, now_ms: u64) -> impl Iterator<Item = (&Arc<Bundle>, u64)> {
+        let (mut load, is_barred) = (self.acknowledged.load(), now_ms < self.barred_until_ms);
+        let places = if is_barred { 0 } else { Queue::MAX_BUNDLES - self.acknowledged.len() };
+        let fits = move |held: &&Held| {
+            load += held.bundle.load();
+            load.fits(self.limit)
+        };
+        self.waiting.iter().take(places).take_while(fits).map(|it| (&it.bundle, it.arrived_ms))
+    }
+
+    /// Promises to keep one of those until the log passes it.
+    pub fn promise(&mut self, cursor: Cursor) {
+        self.acknowledged.insert(self.waiting.remove(cursor).expect("it is waiting"));
+    }
+
     /// When an acknowledged bundle arrived.
     pub fn arrived_ms(&self, name: &BundleRef) -> Option<u64> {
         self.acknowledged.get(name).map(|held| held.arrived_ms)
@@ -93,70 +111,66 @@ impl PooledLane {
 }
 
 pub struct Pool {
-    /// The light lanes, by member. No member sends or acknowledges a bulk bundle yet.
+    /// By [`Lane::index`].
     pub lanes: Vec<PooledLane>,
-    /// For each of a lane's two queues.
-    limit: Load,
 }
 
 impl Pool {
     pub fn new(committee: &Committee) -> Self {
+        let most = Load::lane_limit(committee);
         let lane = |_| PooledLane {
             waiting: Queue::default(),
             acknowledged: Queue::default(),
+            limit: most + most,
             availability: Availability::new(committee),
             barred_until_ms: 0,
             is_quiet: false,
             shortage: Shortage::default(),
             last_turn: LastTurn::default(),
         };
-        let most = Load::lane_limit(committee);
-        Self { lanes: committee.ids().map(lane).collect(), limit: most + most }
+        Self { lanes: Lane::all(committee.size()).map(lane).collect() }
     }
 
     /// A lane, if it is one of those here.
     pub fn get(&self, lane: Lane) -> Option<&PooledLane> {
-        self.lanes.get(usize::from(lane.0))
+        self.lanes.get(lane.index(self.lanes.len() / 2))
     }
 
     /// Adds an unsequenced bundle that came from its own member.
     pub fn insert(&mut self, bundle: Arc<Bundle>, now_ms: u64) {
         let BundleRef { lane, cursor, .. } = *bundle.name();
-        let PooledLane { waiting, acknowledged, .. } = &mut self.lanes[lane.member().index()];
+        let PooledLane { waiting, acknowledged, limit, .. } = &mut self[lane];
         // Its member has restarted, and nobody is waiting for the old incarnation any more.
         waiting.drop_while(|at| at.incarnation != cursor.incarnation);
         if acknowledged.at(cursor).is_none() {
             waiting.insert(Held { bundle, arrived_ms: now_ms });
         }
-        while !waiting.load().fits(self.limit) || waiting.len() > Queue::MAX_BUNDLES {
+        while !waiting.load().fits(*limit) || waiting.len() > Queue::MAX_BUNDLES {
             waiting.pop_oldest();
         }
     }
 
-    /// Acknowledgements (L4): promises to keep a lane's next bundle, if it continues the lane and
+    /// Acknowledgements (L4): promises to keep a light lane's next bundle, if it continues the lane and
     /// the lane holds less than its `allowance`. What a restart left behind may use that up, so the
     /// first bundle of an incarnation needs only that some is left.
     pub fn acknowledge(
         &mut self,
-        lane: MemberId,
+        member: MemberId,
         (sequenced, allowance): (Cursor, u64),
         now_ms: u64,
     ) -> Option<BundleRef> {
-        let PooledLane { waiting, acknowledged, barred_until_ms, .. } =
-            &mut self.lanes[lane.index()];
-        let name = *waiting.names(..).next()?;
+        let lane = &mut self[Lane::light(member)];
+        let name = *lane.unacknowledged(now_ms).next()?.0.name();
         let (continues, held) = match name.cursor.sequence.checked_sub(1) {
             None => (true, 0),
             Some(sequence) => {
-                let follows = acknowledged.at(Cursor { sequence, ..name.cursor }).is_some();
-                (follows || name.cursor == sequenced, cost(acknowledged.load()))
+                let follows = lane.acknowledged.at(Cursor { sequence, ..name.cursor }).is_some();
+                (follows || name.cursor == sequenced, cost(lane.acknowledged.load()))
             }
         };
-        let has_room = (acknowledged.load() + name.load).fits(self.limit)
-            && acknowledged.len() < Queue::MAX_BUNDLES;
         let is_allowed = (held < allowance || name.cursor == sequenced) && allowance > 0;
-        (continues && has_room && is_allowed && *barred_until_ms <= now_ms).then(|| {
-            acknowledged.insert(waiting.pop_oldest().expect("it was just seen"));
+        (continues && is_allowed).then(|| {
+            lane.promise(name.cursor);
             name
         })
     }
@@ -179,13 +193,14 @@ impl Index<Lane> for Pool {
     type Output = PooledLane;
 
     fn index(&self, lane: Lane) -> &PooledLane {
-        &self.lanes[usize::from(lane.0)]
+        &self.lanes[lane.index(self.lanes.len() / 2)]
     }
 }
 
 impl IndexMut<Lane> for Pool {
     fn index_mut(&mut self, lane: Lane) -> &mut PooledLane {
-        &mut self.lanes[usize::from(lane.0)]
+        let size = self.lanes.len() / 2;
+        &mut self.lanes[lane.index(size)]
     }
 }
 

@@ -61,7 +61,11 @@ impl Queue {
     }
 
     pub fn pop_oldest(&mut self) -> Option<Held> {
-        let (_, held) = self.bundles.pop_first()?;
+        self.remove(*self.bundles.keys().next()?)
+    }
+
+    pub fn remove(&mut self, cursor: Cursor) -> Option<Held> {
+        let held = self.bundles.remove(&cursor)?;
         self.load -= held.bundle.load();
         Some(held)
     }

@@ -36,6 +36,16 @@ impl Mempool {
         self.pool.lanes[lane.index()].acknowledged_from(cursor)
     }
 
+    /// The bundles of a lane that its member has signed and sent, and that this member has room
+    /// to acknowledge. They are in order, each with the time at which it arrived. A barred lane has none.
+    pub fn unacknowledged<'a>(
+        &'a self,
+        cx: &Context,
+        lane: Lane,
+    ) -> impl Iterator<Item = (&'a Arc<Bundle>, u64)> + use<'a> {
+        self.pool[lane].unacknowledged(cx.clock.now_ms)
+    }
+
     pub fn has_unverified(&self) -> bool {
         self.unverified.since_ms().is_some()
     }
@@ -57,7 +67,7 @@ impl Mempool {
         let lanes = MemberSet::from_iter(arrivals.iter().map(|arrival| arrival.from));
         arrivals.into_iter().for_each(|arrival| self.hold(cx, safety, arrival));
         if is_caught_up(cx, safety) {
-            lanes.iter().for_each(|lane| self.acknowledge_lane(cx, safety, lane));
+            lanes.iter().for_each(|it| self.acknowledge_light(cx, safety, it));
         }
         // Their acknowledgements have waited that long already.
         if let Some((_, since_ms)) = &mut self.unsent {
@@ -71,9 +81,10 @@ impl Mempool {
         safety: &Safety,
         Arrival { from, bundle, at_ms }: Arrival,
     ) {
-        // Only the first bundle of an incarnation may be empty (L1).
+        // Only the first light bundle of an incarnation may be empty (L1).
         let BundleRef { lane, cursor, load, .. } = *bundle.name();
-        if lane != Lane::light(from) || (load.transactions == 0 && cursor.sequence > 0) {
+        let may_be_empty = cursor.sequence == 0 && !lane.is_bulk();
+        if lane.member() != from || (load.transactions == 0 && !may_be_empty) {
             return cx.blame(Misbehaviour::by(from, "an empty bundle, or one of another lane"));
         }
         if !bundle.manifest().is_current() {

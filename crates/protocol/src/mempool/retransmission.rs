@@ -45,7 +45,7 @@ impl Retransmission {
             peer.asked_through = cursors.last().copied();
             cx.outbox.send(
                 Recipient::One(to),
-                NonVoting::Unacknowledged(Lane::light(cx.me), peer.attempt, cursors),
+                NonVoting::Unacknowledged(Lane::of(cx.me, lane.kind), peer.attempt, cursors),
             );
         }
     }

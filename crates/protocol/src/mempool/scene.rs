@@ -14,7 +14,7 @@ use super::{
 
 pub const SIZE: usize = 31;
 pub const LANE: MemberId = MemberId(0);
-pub const START: [Cursor; SIZE] = [Cursor { incarnation: 0, sequence: 0 }; SIZE];
+pub const START: [Cursor; 2 * SIZE] = [Cursor { incarnation: 0, sequence: 0 }; _];
 
 pub struct Scene {
     fixture: Fixture,
@@ -70,8 +70,8 @@ impl Scene {
         cursors: &[Cursor],
         optimistic_bytes: usize,
     ) -> Vec<BundleRef> {
-        let limits = (Load::BASE_BLOCK, vec![optimistic_bytes; SIZE]);
-        let budget = Budget::new(self.punctual, SIZE, self.budget_bytes);
+        let limits = (Load::BASE_BLOCK, vec![optimistic_bytes; 2 * SIZE]);
+        let budget = Budget::new(self.punctual, 2 * SIZE, self.budget_bytes);
         self.selector.select((&self.pool.lanes, cursors), limits, budget, 0).bundles
     }
 

@@ -2,7 +2,7 @@
 
 use std::iter;
 
-use larkspur_chain::{BundleRef, ChainState, Cursor, Load, rules::BLOCK_BUNDLES};
+use larkspur_chain::{BundleRef, ChainState, Cursor, Lane, Load, rules::BLOCK_BUNDLES};
 use larkspur_proof::MemberId;
 use larkspur_safety::Safety;
 
@@ -38,9 +38,10 @@ impl Mempool {
         let (committed, now_ms) = (&safety.committed_state().cursors, cx.clock.now_ms);
         let most_bytes = advance_bytes(cx);
         let lanes = self.pool.lanes.iter().zip(committed.iter().zip(&parent.cursors));
-        let left = |(lane, (&from, &to)): (&PooledLane, (&Cursor, &Cursor))| match lane
-            .shortage
-            .is_paused(now_ms)
+        let lanes = Lane::all(cx.committee.size()).zip(lanes);
+        let left = |(id, (lane, (&from, &to))): (Lane, (&PooledLane, (&Cursor, &Cursor)))| match id
+            .is_bulk()
+            || lane.shortage.is_paused(now_ms)
         {
             true => 0,
             false => most_bytes.saturating_sub(lane.at_risk_bytes(from, to)),
@@ -75,11 +76,12 @@ impl Mempool {
 
     /// Since when a leader has owed a commit after `committed`: of a due bundle (L5), or of a round.
     pub fn due_since_ms(&self, me: MemberId, committed: &ChainState) -> Option<u64> {
-        let lanes = (0..).map(MemberId).zip(&self.pool.lanes).zip(&committed.cursors);
+        let lanes =
+            Lane::all(self.pool.lanes.len() / 2).zip(&self.pool.lanes).zip(&committed.cursors);
         let bundles_ms = lanes.flat_map(|((id, lane), &cursor)| {
             let tallies = lane.availability.next_tallies(cursor);
             // All were sent a bundle of its own that it holds, but perhaps not one from before a restart.
-            let is_own = move |it: &Tally| id == me && it.acknowledged.contains(me);
+            let is_own = move |it: &Tally| id.member() == me && it.acknowledged.contains(me);
             let due_ms = |it: &Tally| Some(it.due_ms?.max(lane.last_turn.reached_ms()));
             tallies.filter_map(move |it| if is_own(it) { it.acknowledged_ms } else { due_ms(it) })
         });
@@ -99,8 +101,10 @@ impl Selector {
         now_ms: u64,
     ) -> Selection {
         let size = cursors.len();
-        let share = Load { transactions: most.transactions / size, bytes: most.bytes / size };
-        let (mut turn_limit, mut turn_bundles) = (share, (BLOCK_BUNDLES / size).min(TURN_BUNDLES));
+        let share =
+            Load { transactions: 2 * most.transactions / size, bytes: 2 * most.bytes / size };
+        let (mut turn_limit, mut turn_bundles) =
+            (share, (2 * BLOCK_BUNDLES / size).min(TURN_BUNDLES));
         let (mut cursors, mut bundles, mut load) = (cursors.to_vec(), Vec::new(), Load::default());
         // The lane after the last that used the budget, and whether the budget held any lane back.
         let (mut next_scarce, mut is_short) = (self.cut_off, false);

@@ -2,19 +2,28 @@
 
 use std::collections::BTreeSet;
 
-use larkspur_chain::{Cursor, Exclusion};
-use larkspur_proof::{Entries, Transaction};
+use larkspur_chain::{ChainState, Cursor, Exclusion, Lane, LaneKind, Load};
+use larkspur_proof::{Entries, MemberId, Transaction};
 use larkspur_safety::Safety;
 
-use super::{Mempool, lane::OwnLane, unverified::Arrival};
+use super::{Mempool, lane::OwnLane, sequenced, unverified::Arrival};
 use crate::{Reason, admission::cost, context::Context, lag::is_voting, message::NonVoting};
 
 impl Mempool {
-    /// Takes clients' transactions into this member's lane, and refuses those that it cannot.
-    pub fn on_submit(&mut self, cx: &mut Context, safety: &Safety, transactions: Vec<Transaction>) {
-        let is_open = is_voting(cx, safety);
+    /// Takes clients' transactions into one of this member's lanes, and refuses those that it cannot.
+    /// The two lanes share one limit.
+    pub fn on_submit(
+        &mut self,
+        cx: &mut Context,
+        safety: &Safety,
+        kind: LaneKind,
+        transactions: Vec<Transaction>,
+    ) {
+        let (is_open, held) = (is_voting(cx, safety), self.lane_load());
+        let lane = &mut self.own[kind as usize];
+        let limit = (Load::lane_limit(&cx.committee) + lane.load()).saturating_sub(held);
         let refused = transactions.into_iter().filter_map(|transaction| match is_open {
-            true => self.lane.push(transaction).err(),
+            true => lane.push(transaction, limit).err(),
             false => Some(transaction),
         });
         let refused: Vec<_> = refused.map(|transaction| *transaction.id()).collect();
@@ -27,29 +36,30 @@ impl Mempool {
     /// Sends what is waiting as a bundle: at once after a pause, and otherwise no more often than
     /// the tuning says, if possible together with another broadcast.
     pub fn seal(&mut self, cx: &mut Context, safety: &mut Safety) {
-        self.withholding.release(cx, &self.lane);
+        self.withholding.release(cx, &self.own);
         // A leader could leave a nonce out for its whole term, but not a bundle (R3, R12).
         if safety.awaits_fresh_block() {
             self.probe(cx, safety);
         }
-        while self.is_bundle_due(cx) {
-            self.send_bundle(cx, safety);
+        for kind in LaneKind::ALL {
+            while is_bundle_due(cx, &self.own[kind as usize]) {
+                self.send_bundle(cx, safety, kind);
+            }
         }
     }
 
-    /// Gives the leader a bundle to propose, unless the lane has one. It is empty, so it opens an incarnation (L1).
+    /// Gives the leader a light bundle to propose, unless that lane has one. It is empty, so it opens an
+    /// incarnation (L1).
     pub fn probe(&mut self, cx: &mut Context, safety: &mut Safety) {
-        if self.lane.is_empty() {
-            self.lane.close();
-            self.send_bundle(cx, safety);
+        let [light, _] = &mut self.own;
+        if light.is_empty() {
+            light.close();
+            self.send_bundle(cx, safety, LaneKind::Light);
         }
     }
 
     pub fn is_bundle_due(&self, cx: &Context) -> bool {
-        let linger_ms = if cx.outbox.is_broadcasting() { 0 } else { cx.tuning.linger_ms };
-        let interval_ms = cx.pace.stretch(cx.tuning.bundle_ms + linger_ms);
-        self.lane.can_seal()
-            && (self.lane.has_full_bundle() || cx.clock.passed(self.lane.sealed_ms, interval_ms))
+        self.own.iter().any(|lane| is_bundle_due(cx, lane))
     }
 
     /// About how long a transaction takes from joining the lane to being sequenced. What a stall adds
@@ -58,30 +68,54 @@ impl Mempool {
         cx.tick_ms() + self.sequencing_ms.min(2 * cx.tuning.timeout_ms)
     }
 
-    /// Call it before the lane lets go of the bundles below `sequenced`.
-    pub(super) fn time_own_bundles(&mut self, cx: &Context, sequenced: Cursor) {
-        let oldest = self.lane.sent().map(|it| it.name()).next().filter(|it| it.cursor < sequenced);
-        if let Some(sent_ms) = oldest.and_then(|name| self.pool[name.lane].arrived_ms(name)) {
+    /// Call it before the lanes let go of the bundles that `sequenced` has passed.
+    pub(super) fn time_own_bundles(&mut self, cx: &Context, sequenced: &ChainState) {
+        let oldest = self.own.iter().filter_map(|lane| lane.sent().next()).map(|it| it.name());
+        let passed = oldest.filter(|name| Some(name.cursor) < sequenced.cursor(name.lane));
+        if let Some(sent_ms) = passed.filter_map(|it| self.pool[it.lane].arrived_ms(it)).min() {
             self.sequencing_ms = cx.clock.now_ms - sent_ms;
         }
     }
 
-    pub(super) fn send_bundle(&mut self, cx: &mut Context, safety: &mut Safety) {
-        let sequenced = safety.tree().root().cursors[cx.me.index()];
-        let sign = |cursor, transactions: &[_]| safety.sign_bundle(cursor, transactions);
-        let is_full = self.lane.has_full_bundle();
-        let bundle = self.lane.seal(sequenced, &cx.clock, sign);
+    fn send_bundle(&mut self, cx: &mut Context, safety: &mut Safety, kind: LaneKind) {
+        let sequenced = sequenced(safety, Lane::of(cx.me, kind));
+        let sign = |cursor, transactions: &[_]| match kind {
+            LaneKind::Light => safety.sign_bundle(cursor, transactions),
+            LaneKind::Bulk => safety.sign_bulk_bundle(cursor, transactions),
+        };
+        let lane = &mut self.own[kind as usize];
+        let is_full = lane.has_full_bundle();
+        let bundle = lane.seal(sequenced, &cx.clock, sign);
         if is_full {
             self.window.on_full_bundle(cost(bundle.load()));
         }
-        let to = self.withholding.recipients(bundle.name().cursor, cx.clock.now_ms);
+        let to = self.withholding.recipients(bundle.name(), cx.clock.now_ms);
         cx.outbox.send(to, NonVoting::Bundle(bundle.clone()));
         self.hold(cx, safety, Arrival { from: cx.me, bundle, at_ms: cx.clock.now_ms });
     }
 }
 
-/// Lets go of the own bundles that the log's last batch has passed, and refuses what got no position.
+fn is_bundle_due(cx: &Context, lane: &OwnLane) -> bool {
+    let linger_ms = if cx.outbox.is_broadcasting() { 0 } else { cx.tuning.linger_ms };
+    let interval_ms = cx.pace.stretch(cx.tuning.bundle_ms + linger_ms);
+    lane.can_seal() && (lane.has_full_bundle() || cx.clock.passed(lane.sealed_ms, interval_ms))
+}
+
+/// Lets go of the bundles of `me` that the log's last batch has passed, and refuses what got no position.
 pub(super) fn pass_own_bundles(
+    cx: &mut Context,
+    safety: &Safety,
+    (lanes, me): (&mut [OwnLane; 2], MemberId),
+    (state, entries): (&ChainState, &Entries),
+) {
+    for lane in lanes {
+        if let Some(sequenced) = state.cursor(Lane::of(me, lane.kind)) {
+            pass_lane(cx, safety, (lane, sequenced), entries);
+        }
+    }
+}
+
+fn pass_lane(
     cx: &mut Context,
     safety: &Safety,
     (lane, sequenced): (&mut OwnLane, Cursor),

@@ -81,12 +81,13 @@ impl Budget {
     pub fn after(cx: &Context, safety: &Safety, lanes: &[PooledLane], parent: BlockId) -> Self {
         let span_ms = (cx.tuning.timeout_ms * 2 / 5).max(3 * cx.round_trip_ms);
         let left_bytes = cx.scale.recent_bytes(span_ms, cx.clock.now_ms).max(LEAST_BUDGET_BYTES);
-        let mut budget = Self::new(punctual(cx, lanes), lanes.len(), left_bytes);
+        let mut budget =
+            Self::new(punctual(cx, &lanes[..lanes.len() / 2]), lanes.len(), left_bytes);
         let committed = safety.committed_state().ballot.block.height;
         let blocks = safety.tree().ancestry(parent).take_while(|(id, _)| id.height > committed);
         for (_, node) in Vec::from_iter(blocks).into_iter().rev() {
             for name in &node.block().bundles {
-                budget.take(&lanes[name.lane.member().index()], name);
+                budget.take(&lanes[name.lane.index(lanes.len() / 2)], name);
             }
         }
         budget
@@ -99,7 +100,7 @@ impl Budget {
     /// Whether a lane's next bundle may be proposed. It always may within the lane's first uncommitted
     /// turn, as the leader may owe that.
     pub fn allows(&self, lane: &PooledLane, name: &BundleRef) -> bool {
-        !self.uncommitted[name.lane.member().index()].is_a_turn()
+        !self.uncommitted[name.lane.index(self.uncommitted.len() / 2)].is_a_turn()
             || self.cost(lane, name) <= self.left_bytes
     }
 
@@ -107,7 +108,8 @@ impl Budget {
     pub fn take(&mut self, lane: &PooledLane, name: &BundleRef) -> bool {
         let cost = self.cost(lane, name);
         self.left_bytes = self.left_bytes.saturating_sub(cost);
-        let run = &mut self.uncommitted[name.lane.member().index()];
+        let index = name.lane.index(self.uncommitted.len() / 2);
+        let run = &mut self.uncommitted[index];
         *run = run.with(name.load);
         cost > 0
     }

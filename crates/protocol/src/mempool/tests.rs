@@ -1,8 +1,8 @@
 use std::collections::BTreeSet;
 
-use larkspur_chain::{ChainState, Checkpoint, Cursor, Lane};
+use larkspur_chain::{ChainState, Checkpoint, Cursor};
 use larkspur_proof::{
-    Digest, Entries, Signature, Transaction, codec::Codec, fixtures::Fixture, merkle::History,
+    Digest, Entries, Transaction, codec::Codec, fixtures::Fixture, merkle::History,
 };
 
 use super::*;
@@ -19,7 +19,12 @@ fn a_lane_that_is_overtaken_sends_again_only_what_the_batch_neither_placed_nor_e
     let Member { cx, safety, mempool, .. } = &mut member;
     let [too_long_lived, placed, left] =
         [(0, 1 << 40), (1, 9_000), (2, 9_000)].map(|(salt, ms)| fixture.transaction(salt, ms));
-    mempool.on_submit(cx, safety, vec![too_long_lived.clone(), placed.clone(), left.clone()]);
+    mempool.on_submit(
+        cx,
+        safety,
+        LaneKind::Light,
+        vec![too_long_lived.clone(), placed.clone(), left.clone()],
+    );
     mempool.seal(cx, safety);
 
     let mut state = ChainState::clone(safety.tree().root());
@@ -211,7 +216,7 @@ fn sent_to_a_peer_that_is_behind(says: &[Option<bool>]) -> Vec<u64> {
         member.set_time(1_000 + 600 * nth);
         let Member { cx, safety, mempool, .. } = &mut member;
         word.into_iter().for_each(|is_behind| mempool.on_behind(cx, peer, is_behind));
-        mempool.on_submit(cx, safety, vec![fixture.transaction(nth, 9_000)]);
+        mempool.on_submit(cx, safety, LaneKind::Light, vec![fixture.transaction(nth, 9_000)]);
         mempool.seal(cx, safety);
     }
     let sent = |action| match action {
@@ -239,12 +244,12 @@ fn with_a_stuck_lane() -> (Member, MemberId, Vec<Cursor>) {
     for nth in 0..3 {
         member.set_time(1_000 + 100 * nth);
         let Member { cx, safety, mempool, .. } = &mut member;
-        mempool.on_submit(cx, safety, vec![fixture.transaction(nth, 9_000)]);
+        mempool.on_submit(cx, safety, LaneKind::Light, vec![fixture.transaction(nth, 9_000)]);
         mempool.seal(cx, safety);
         mempool.acknowledge(cx, safety, 200);
     }
     member.cx.outbox.take();
-    let cursors = member.mempool.lane.sent().map(|it| it.name().cursor).collect();
+    let cursors = member.mempool.own[0].sent().map(|it| it.name().cursor).collect();
     (member, peer, cursors)
 }
 
@@ -437,21 +442,35 @@ fn a_leader_is_not_optimistic_about_the_bundle_of_a_member_that_has_gone_quiet()
 }
 
 #[test]
-fn a_bulk_bundle_is_refused_and_nothing_that_is_said_of_a_bulk_lane_counts() {
-    let (mut member, peers) = with_large_round();
+fn a_bulk_bundle_is_acknowledged_only_once_it_is_known_to_be_good() {
+    let (mut member, mut peer) = (Member::leader_of(1), Member::leader_of(2));
     let Member { cx, safety, mempool, .. } = &mut member;
-    let (lane, cursor) = (Lane::bulk(peers[0]), Cursor { incarnation: 1, sequence: 0 });
-    let bundle = Arc::new(Bundle::new(lane, cursor, &[], |_| Signature([0; _])));
-    let names = vec![*bundle.name()];
-    for &peer in &peers {
-        let [held, manifests, overdue] = [(); 3].map(|()| names.clone());
-        let said = Acknowledgements { held, manifests, overdue, queue_ms: 0 };
-        mempool.on_acknowledgements(cx, safety, peer, said);
-        mempool.on_unacknowledged(cx, safety, peer, (lane, 0, vec![cursor]));
-        mempool.on_lost(cx, peer, (lane, 0, &[cursor]));
+    let names = [0, 1].map(|sequence| {
+        let (cursor, transaction) =
+            (Cursor { incarnation: 1, sequence }, Fixture::new(SIZE).transaction(sequence, 9_000));
+        let bundle = Arc::new(peer.safety.sign_bulk_bundle(cursor, &[transaction]));
+        mempool.on_bundle(cx, safety, peer.cx.me, bundle.clone());
+        *bundle.name()
+    });
+    mempool.verify(cx, safety);
+    mempool.acknowledge(cx, safety, 200);
+    let acknowledged = [&names[..0], &names[1..], &names[..1]].map(|good| {
+        mempool.acknowledge_bulk(cx, |name, _| good.contains(name));
+        names.iter().filter(|name| mempool.holders(name).contains(cx.me)).count()
+    });
+    assert_eq!(acknowledged, [0, 1, 2]);
+}
+
+#[test]
+fn an_empty_bulk_bundle_or_one_of_another_member_is_blamed_on_its_sender() {
+    let (mut peer, other) = (Member::leader_of(2), Member::leader_of(3).cx.me);
+    let (cursor, transaction) = (Cursor::default(), Fixture::new(SIZE).transaction(0, 9_000));
+    for (from, transactions) in [(peer.cx.me, &[][..]), (other, &[transaction])] {
+        let Member { cx, safety, mempool, .. } = &mut Member::leader_of(1);
+        let bundle = Arc::new(peer.safety.sign_bulk_bundle(cursor, transactions));
+        mempool.on_bundle(cx, safety, from, bundle.clone());
+        mempool.verify(cx, safety);
+        assert!(mempool.bundle(bundle.name()).is_none());
+        assert!(matches!(cx.outbox.take()[..], [Action::Blame(blamed, _)] if blamed == from));
     }
-    assert!(mempool.holders(&names[0]).is_empty() && cx.outbox.take().is_empty());
-    mempool.hold(cx, safety, unverified::Arrival { from: peers[0], bundle, at_ms: 0 });
-    assert!(mempool.bundle(&names[0]).is_none());
-    assert!(matches!(cx.outbox.take()[..], [Action::Blame(peer, _)] if peer == peers[0]));
 }

@@ -5,7 +5,7 @@
 //! their own bundles until it says otherwise. It speaks only for itself, and each bundle still goes
 //! to it at most once, so a Byzantine member gains nothing by saying either.
 
-use larkspur_chain::Cursor;
+use larkspur_chain::{BundleRef, Cursor};
 use larkspur_proof::{MemberId, MemberSet};
 use larkspur_safety::Safety;
 
@@ -31,8 +31,8 @@ const CLOSING_MS: u64 = 3_000;
 #[derive(Clone, Copy, Default)]
 struct Peer {
     behind_until_ms: u64,
-    /// The first bundle that it has not been sent.
-    withheld_from: Option<Cursor>,
+    /// The first bundle of each lane that it has not been sent.
+    withheld_from: [Option<Cursor>; 2],
 }
 
 pub struct Withholding {
@@ -90,31 +90,33 @@ impl Withholding {
 
     /// Whether some bundles are being withheld from this peer.
     pub fn applies_to(&self, peer: MemberId) -> bool {
-        self.peers[peer.index()].withheld_from.is_some()
+        self.peers[peer.index()].withheld_from != [None; 2]
     }
 
-    /// A new link begins with the whole lane.
+    /// A new link begins with the whole of both lanes.
     pub fn forget(&mut self, peer: MemberId) {
         self.peers[peer.index()] = Peer::default();
     }
 
-    /// Sends each peer that is no longer behind what it has missed of the lane.
-    pub fn release(&mut self, cx: &mut Context, lane: &OwnLane) {
+    /// Sends each peer that is no longer behind what it has missed of the lanes.
+    pub fn release(&mut self, cx: &mut Context, lanes: &[OwnLane; 2]) {
         for (id, peer) in (0..).map(MemberId).zip(&mut self.peers) {
-            let is_over = |_: &mut Cursor| cx.clock.passed(peer.behind_until_ms, 0);
-            let Some(first) = peer.withheld_from.take_if(is_over) else { continue };
-            for bundle in lane.sent().filter(|bundle| bundle.name().cursor >= first) {
-                cx.outbox.send(Recipient::One(id), NonVoting::Bundle(bundle.clone()));
+            for (lane, withheld_from) in lanes.iter().zip(&mut peer.withheld_from) {
+                let is_over = |_: &mut Cursor| cx.clock.passed(peer.behind_until_ms, 0);
+                let Some(first) = withheld_from.take_if(is_over) else { continue };
+                for bundle in lane.sent().filter(|bundle| bundle.name().cursor >= first) {
+                    cx.outbox.send(Recipient::One(id), NonVoting::Bundle(bundle.clone()));
+                }
             }
         }
     }
 
-    /// Who gets the lane's new bundle at `cursor`.
-    pub fn recipients(&mut self, cursor: Cursor, now_ms: u64) -> Recipient {
+    /// Who gets this member's new bundle.
+    pub fn recipients(&mut self, name: &BundleRef, now_ms: u64) -> Recipient {
         let mut behind = MemberSet::default();
         for (id, peer) in (0..).map(MemberId).zip(&mut self.peers) {
             if now_ms < peer.behind_until_ms {
-                peer.withheld_from.get_or_insert(cursor);
+                peer.withheld_from[name.lane.kind() as usize].get_or_insert(name.cursor);
                 behind.insert(id);
             }
         }

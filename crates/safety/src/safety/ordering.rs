@@ -2,21 +2,26 @@
 
 use std::sync::Arc;
 
-use larkspur_chain::{BlockId, Bundle, Cursor, Halt, Rank, View};
+use larkspur_chain::{BlockId, Bundle, Cursor, Halt, Lane, Rank, View};
 use larkspur_proof::{MemberId, Transaction};
 
 use super::{Advance, Safety};
 use crate::{Misbehaviour, Qc, Tc, Timeout, Verified, Vote};
 
 impl Safety {
-    /// Signs the next bundle of this member's lane. It panics if they do not fit in one. Two
+    /// Signs the next bundle of this member's light lane. It panics if they do not fit in one. Two
     /// bundles at one cursor are two that a leader may choose from. But an incarnation must be new
     /// (L1), as its first bundle stands for a nonce (R3, R12).
     pub fn sign_bundle(&mut self, cursor: Cursor, transactions: &[Transaction]) -> Bundle {
         if cursor.sequence == 0 {
             self.recovery.note_new_lane(cursor.incarnation);
         }
-        self.signer.bundle(self.me, cursor, transactions)
+        self.signer.bundle(Lane::light(self.me), cursor, transactions)
+    }
+
+    /// The same for its bulk lane, whose bundles stand for no nonce.
+    pub fn sign_bulk_bundle(&mut self, cursor: Cursor, transactions: &[Transaction]) -> Bundle {
+        self.signer.bundle(Lane::bulk(self.me), cursor, transactions)
     }
 
     /// Verifies the relayed bundles of a complete block, and returns them if all are authentic.
