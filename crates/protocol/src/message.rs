@@ -216,6 +216,20 @@ impl Message {
         )
     }
 
+    /// Whether a vote may wait for it, if its encoding is this long. On their connection, urgent messages
+    /// overtake the others. Each sort keeps its own order.
+    pub fn is_urgent(&self, bytes: usize) -> bool {
+        match self {
+            Self::Batch(_) => false,
+            // A bundle that is fetched for a block is urgent, whatever its lane.
+            Self::Bundle(bundle) | Self::FetchedBundle(None, bundle) => {
+                !bundle.name().lane.is_bulk()
+            }
+            Self::Unacknowledged(lane, ..) => !lane.is_bulk(),
+            _ => bytes <= Self::MAX_CONTROL_BYTES,
+        }
+    }
+
     /// Writes a [`Message::Batch`] from the batch's own encoding, which saves hashing it.
     pub fn write_batch(batch: &[u8], out: &mut Vec<u8>) {
         out.push(20);

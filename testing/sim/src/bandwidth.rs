@@ -1,6 +1,6 @@
 //! Limited bandwidth. Each host has an uplink and a downlink, which its connections share as TCP
 //! connections do in the long run: equally, with what one cannot use going to the others. So a vote
-//! does not wait behind bulk data, and one bundle waits for all before it on its own connection.
+//! does not wait behind payloads. On one connection, urgent messages overtake the others.
 //! There is no loss, slow start is optional, and a sender's queue has no bound.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -29,8 +29,21 @@ pub struct Bandwidth<T> {
     slow_start_ms: u64,
     /// With a slow start, the bytes a second that each connection for payloads has come to.
     rates: BTreeMap<Connection, u64>,
-    /// What each busy connection has to send, each with the bytes that are left of it.
-    queues: BTreeMap<Connection, VecDeque<(u64, T)>>,
+    /// What each busy connection has to send, the urgent items first.
+    queues: BTreeMap<Connection, VecDeque<Queued<T>>>,
+}
+
+struct Queued<T> {
+    left_bytes: u64,
+    is_urgent: bool,
+    item: T,
+}
+
+/// Whether a message overtakes those on its connection that are not urgent.
+pub fn is_urgent(message: &Message) -> bool {
+    // Only a round can be too long to be urgent, and encoding the others would take time.
+    let is_round = matches!(message, Message::FetchedInbox(_));
+    message.is_urgent(if is_round { message.to_bytes().len() } else { 0 })
 }
 
 pub fn wire_bytes(message: &Message) -> u64 {
@@ -59,12 +72,12 @@ impl<T> Bandwidth<T> {
 
     /// The most that each busy connection's own congestion window lets it send in this millisecond.
     fn allowances(&mut self) -> Vec<u64> {
-        let allowance = |(connection, queue): (&Connection, &VecDeque<(u64, T)>)| {
+        let allowance = |(connection, queue): (&Connection, &VecDeque<Queued<T>>)| {
             if self.slow_start_ms == 0 || !connection.is_bulk {
                 return u64::MAX;
             }
             let per_s = self.rates.entry(*connection).or_insert(COLD_BYTES_PER_S);
-            if queue.iter().map(|(bytes, _)| bytes).sum::<u64>() > *per_s * FULL_MS / 1_000 {
+            if queue.iter().map(|it| it.left_bytes).sum::<u64>() > *per_s * FULL_MS / 1_000 {
                 *per_s += *per_s / self.slow_start_ms;
             }
             *per_s / 1_000
@@ -72,8 +85,10 @@ impl<T> Bandwidth<T> {
         self.queues.iter().map(allowance).collect()
     }
 
-    pub fn push(&mut self, connection: Connection, bytes: u64, item: T) {
-        self.queues.entry(connection).or_default().push_back((bytes, item));
+    pub fn push(&mut self, connection: Connection, (bytes, is_urgent): (u64, bool), item: T) {
+        let queue = self.queues.entry(connection).or_default();
+        let at = queue.partition_point(|it| it.is_urgent || !is_urgent);
+        queue.insert(at, Queued { left_bytes: bytes, is_urgent, item });
     }
 
     /// Drops all that one host has yet to send another.
@@ -111,14 +126,14 @@ impl<T> Bandwidth<T> {
 }
 
 /// Takes up to `most` bytes from the front of a queue, and returns how many it took.
-fn drain<T>(queue: &mut VecDeque<(u64, T)>, most: u64, mut on_complete: impl FnMut(T)) -> u64 {
+fn drain<T>(queue: &mut VecDeque<Queued<T>>, most: u64, mut on_complete: impl FnMut(T)) -> u64 {
     let mut left = most;
-    while let Some((bytes, item)) = queue.pop_front_if(|(bytes, _)| *bytes <= left) {
-        left -= bytes;
-        on_complete(item);
+    while let Some(sent) = queue.pop_front_if(|it| it.left_bytes <= left) {
+        left -= sent.left_bytes;
+        on_complete(sent.item);
     }
-    if let Some((bytes, _)) = queue.front_mut() {
-        *bytes -= std::mem::take(&mut left);
+    if let Some(next) = queue.front_mut() {
+        next.left_bytes -= std::mem::take(&mut left);
     }
     most - left
 }
@@ -131,7 +146,7 @@ mod tests {
     fn ends_ms(transfers: &[(usize, usize, bool, u64)]) -> Vec<u64> {
         let (mut bandwidth, mut ends_ms) = (Bandwidth::new(8, 4), vec![0; transfers.len()]);
         for (nth, &(from, to, is_bulk, bytes)) in transfers.iter().enumerate() {
-            bandwidth.push(Connection { from, to, is_bulk }, bytes, nth);
+            bandwidth.push(Connection { from, to, is_bulk }, (bytes, true), nth);
         }
         for now_ms in 1..100 {
             bandwidth.advance().into_iter().for_each(|(_, nth)| ends_ms[nth] = now_ms);
@@ -146,10 +161,20 @@ mod tests {
     }
 
     #[test]
+    fn urgent_items_overtake_the_others_on_their_connection_and_each_sort_keeps_its_order() {
+        let mut bandwidth = Bandwidth::new(8, 2);
+        for (nth, is_urgent) in [false, true, false, true].into_iter().enumerate() {
+            bandwidth.push(Connection { from: 0, to: 1, is_bulk: true }, (1_500, is_urgent), nth);
+        }
+        let sent = (0..10).flat_map(|_| bandwidth.advance()).map(|(_, nth)| nth);
+        assert_eq!(Vec::from_iter(sent), [1, 3, 0, 2]);
+    }
+
+    #[test]
     fn a_cold_connection_takes_longer_for_its_first_megabyte_than_for_its_second() {
         let mut bandwidth = Bandwidth::new(1_000, 2).with_slow_start(100);
         let connection = Connection { from: 0, to: 1, is_bulk: true };
-        (0..2).for_each(|_| bandwidth.push(connection, 1_000_000, ()));
+        (0..2).for_each(|_| bandwidth.push(connection, (1_000_000, false), ()));
         let ends_ms = Vec::from_iter((1..1_000_u64).filter(|_| !bandwidth.advance().is_empty()));
         // 300 bytes a millisecond that grow e-fold in 100 ms come to these after 100 ln(1 + bytes / 30,000) ms.
         assert!(ends_ms[0].abs_diff(354) < 5 && ends_ms[1].abs_diff(422) < 5, "{ends_ms:?}");

@@ -5,6 +5,7 @@ use larkspur_protocol::{Message, View};
 
 use crate::{
     Fault, Scenario,
+    bandwidth::is_urgent,
     coverage::listed,
     rng::{Rng, mix},
 };
@@ -99,8 +100,9 @@ pub struct Link {
     pub is_up: bool,
     /// Rises when all that is under way is lost.
     pub generation: u32,
-    /// When the last small and the last bulky message arrive. Each sort keeps its order.
-    last_ms: [u64; 2],
+    /// When the last message of each sort arrives: a small one, an urgent payload, and any other payload.
+    /// Each sort keeps its order.
+    last_ms: [u64; 3],
 }
 
 pub struct Network {
@@ -129,20 +131,19 @@ impl Network {
     }
 
     /// When something sent now arrives, behind all of its sort that was sent before.
-    fn in_order(&mut self, from: Address, to: Address, is_bulk: bool, now_ms: u64) -> u64 {
+    fn in_order(&mut self, from: Address, to: Address, sort: usize, now_ms: u64) -> u64 {
         let region = |end: Address| end.member.index() % self.delays_ms.len();
         let at_ms = now_ms + self.delays_ms[region(from)][region(to)];
-        // Bulk data has its own connection, so either sort may overtake the other.
-        let last_ms = &mut self.links[from.host][to.host].last_ms[usize::from(is_bulk)];
+        let last_ms = &mut self.links[from.host][to.host].last_ms[sort];
         *last_ms = at_ms.max(*last_ms);
         *last_ms
     }
 
     /// When `to` learns that the link has come up or gone down. No later message arrives before.
     pub fn link_change(&mut self, from: Address, to: Address, now_ms: u64) -> u64 {
-        let at_ms = self.in_order(from, to, false, now_ms);
-        let [_, bulky_ms] = &mut self.links[from.host][to.host].last_ms;
-        *bulky_ms = at_ms.max(*bulky_ms);
+        let at_ms = self.in_order(from, to, 0, now_ms);
+        let last_ms = &mut self.links[from.host][to.host].last_ms;
+        *last_ms = last_ms.map(|it| it.max(at_ms));
         at_ms
     }
 
@@ -189,7 +190,8 @@ impl Network {
         if self.jitter_ms > 0 {
             leaves_ms += self.rng.within(0..=self.jitter_ms);
         }
-        let at_ms = self.in_order(from, to, message.is_bulk(), leaves_ms) + detour_ms;
+        let sort = if message.is_bulk() { 2 - usize::from(is_urgent(message)) } else { 0 };
+        let at_ms = self.in_order(from, to, sort, leaves_ms) + detour_ms;
         [Some(at_ms), again_ms.map(|later_ms| at_ms + later_ms)]
     }
 

@@ -22,16 +22,7 @@ pub enum Class {
 impl Class {
     /// The class of a message whose encoding is this long.
     pub fn of(message: &Message, bytes: usize) -> Self {
-        let is_bulk = match message {
-            Message::Batch(_) => true,
-            // A bundle that is fetched for a block is urgent, whatever its lane.
-            Message::Bundle(bundle) | Message::FetchedBundle(None, bundle) => {
-                bundle.name().lane.is_bulk()
-            }
-            Message::Unacknowledged(lane, ..) => lane.is_bulk(),
-            _ => bytes > Message::MAX_CONTROL_BYTES,
-        };
-        if is_bulk { Self::Bulk } else { Self::Urgent }
+        if message.is_urgent(bytes) { Self::Urgent } else { Self::Bulk }
     }
 }
 

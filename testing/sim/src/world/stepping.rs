@@ -8,7 +8,7 @@ use larkspur_protocol::{
 use super::{Scheduled, World, host::Amnesia, trace::Brief};
 use crate::{
     Fault, Path, Promise,
-    bandwidth::{Connection, wire_bytes},
+    bandwidth::{Connection, is_urgent, wire_bytes},
     keys,
     machines::starved_ms,
 };
@@ -362,7 +362,8 @@ impl World<'_> {
                 None => self.propagate(host, to, message),
                 Some(bandwidth) if self.network.link(host, to).is_up => {
                     let connection = Connection { from: host, to, is_bulk: message.is_bulk() };
-                    bandwidth.push(connection, wire_bytes(message), message.clone());
+                    let size = (wire_bytes(message), is_urgent(message));
+                    bandwidth.push(connection, size, message.clone());
                 }
                 Some(_) => {}
             }
