@@ -70,9 +70,9 @@ fn forged_bundles(context: &mut Context, has_largest_block: bool) -> Vec<Arc<Bun
     let bundles = if has_largest_block { count.div_ceil(most) } else { 1 };
     let mut many = vec![context.transaction(); most.min(count / bundles)];
     many[0] = forged;
-    let bundle = |(lane, sequence), all| {
+    let bundle = |(member, sequence), all| {
         let cursor = Cursor { incarnation: u64::MAX, sequence };
-        Arc::new(Bundle::new(lane, cursor, all, |it| context.sign(it)))
+        Arc::new(Bundle::new(context.lane_of(member), cursor, all, |it| context.sign(it)))
     };
     let places = context.honest.iter().flat_map(|it| (0..bundles as u64).map(move |nth| (it, nth)));
     places.map(|it| bundle(it, &many)).chain([bundle((context.me, 0), &many[..1])]).collect()

@@ -133,7 +133,7 @@ impl Behavior for InvalidBlocks {
             6 => block.round.iter_mut().for_each(|round| round.forced = 0),
             7..=10 => {
                 let lane = context.rng.one_of(&Vec::from_iter(context.committee.ids()));
-                let lane = context.rng.one_of(&[lane, context.me]);
+                let lane = context.rng.one_of(&[context.lane_of(lane), context.lane]);
                 let incarnation = context.rng.one_of(&[1 << 62, u64::MAX]);
                 let sign = context.rng.one_of(&[context.well_signed, keys::forged]);
                 let (cursor, transactions) =

@@ -89,7 +89,7 @@ impl Attempt {
             let sign = |it| {
                 context.sign(if is_well_signed { it } else { Statement::Bundle(Digest::ZERO) })
             };
-            Arc::new(Bundle::new(context.me, cursor, &transactions, sign))
+            Arc::new(Bundle::new(context.lane, cursor, &transactions, sign))
         });
         for sequence in 0..=SIGNALS[1] {
             let half = (sequence / PASSED) as usize;

@@ -134,7 +134,7 @@ impl MessageSpam {
         let transactions = [context.transaction()];
         for number in 1..=1_200 {
             let cursor = Cursor { incarnation: 1 << 62, sequence: number };
-            let bundle = Bundle::new(context.me, cursor, &transactions, |s| context.sign(s));
+            let bundle = Bundle::new(context.lane, cursor, &transactions, |s| context.sign(s));
             context.messages.push((to, Message::Bundle(Arc::new(bundle))));
             if let Some((block, progress)) = self.proposal.clone() {
                 let mut rival = Arc::unwrap_or_clone(block);
@@ -192,7 +192,7 @@ impl MessageSpam {
             11 => {
                 let cursor = Cursor { incarnation: view.0.max(1 << 62), sequence: height.0 };
                 let transactions = [context.transaction()];
-                let bundle = Bundle::new(context.me, cursor, &transactions, |s| context.sign(s));
+                let bundle = Bundle::new(context.lane, cursor, &transactions, |s| context.sign(s));
                 Message::Bundle(Arc::new(bundle))
             }
             12 => {

@@ -84,9 +84,12 @@ impl Behavior for SelectiveReports {
             self.attacked = view;
             let mut bundle = |incarnation, sequence| {
                 let transactions = [context.transaction()];
-                Arc::new(Bundle::new(me, Cursor { incarnation, sequence }, &transactions, |it| {
-                    context.sign(it)
-                }))
+                Arc::new(Bundle::new(
+                    context.lane,
+                    Cursor { incarnation, sequence },
+                    &transactions,
+                    |it| context.sign(it),
+                ))
             };
             let (junk, real) = (bundle(2 * view.0, 7), bundle(2 * view.0 + 1, 0));
             context

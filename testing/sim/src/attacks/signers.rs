@@ -110,7 +110,8 @@ impl Behavior for BadSignatures {
                 }
                 Message::Bundle(bundle) => {
                     let (cursor, transactions) = (bundle.name().cursor, bundle.transactions());
-                    *bundle = Arc::new(Bundle::new(context.me, cursor, transactions, |_| BAD));
+                    *bundle =
+                        Arc::new(Bundle::new(bundle.name().lane, cursor, transactions, |_| BAD));
                 }
                 _ => {}
             }
