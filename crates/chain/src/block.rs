@@ -4,12 +4,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use larkspur_proof::{
-    Committee, CommitteeFile, Domain, Error, MemberId, MemberSet, Plan, RoundHeader, Tc,
-    codec::Codec, codec_of_fields,
+    Committee, CommitteeFile, Domain, Error, MemberId, Plan, RoundHeader, Tc, codec::Codec,
+    codec_of_fields,
 };
 
 use crate::{
-    Ballot, BlockId, BundleRef, Load, Rank, View,
+    Ballot, BlockId, BundleRef, LaneSet, Load, Rank, View,
     rules::{BLOCK_BUNDLES, BLOCK_RECOVERY_NONCES},
 };
 
@@ -109,11 +109,11 @@ impl Block {
         Rank { view: self.view, height: self.parent.height.next() }
     }
 
-    /// The members whose lanes it takes bundles from. An invalid block may name some that no committee has,
+    /// The lanes that it takes bundles from. An invalid block may name some that no committee has,
     /// which are left out.
-    pub fn lanes(&self) -> MemberSet {
-        let named = self.bundles.iter().map(|bundle| bundle.lane.member());
-        named.filter(|lane| lane.index() < Committee::MAX_SIZE).collect()
+    pub fn lanes(&self) -> LaneSet {
+        let named = self.bundles.iter().map(|bundle| bundle.lane);
+        named.filter(|lane| lane.member().index() < Committee::MAX_SIZE).collect()
     }
 
     /// How much its bundles hold.

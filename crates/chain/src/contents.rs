@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use larkspur_proof::{Error, FinalRound, Inbox, MemberSet, Transaction, codec::Codec};
+use larkspur_proof::{Error, FinalRound, Inbox, Transaction, codec::Codec};
 
-use crate::{Block, BlockId, Body, Bundle, Manifest};
+use crate::{Block, BlockId, Body, Bundle, LaneSet, Manifest};
 
 /// How much of one bundle has arrived.
 #[derive(Clone, Debug)]
@@ -128,10 +128,10 @@ impl Contents {
     }
 
     /// Whether the clients' signatures in these lanes can be checked too: their bundles are here.
-    pub fn is_checkable(&self, lanes: MemberSet) -> bool {
+    pub fn is_checkable(&self, lanes: LaneSet) -> bool {
         let mut named = self.block.bundles.iter().zip(&self.places);
         self.is_derivable()
-            && named.all(|(it, at)| at.bundle().is_some() || !lanes.contains(it.lane.member()))
+            && named.all(|(it, at)| at.bundle().is_some() || !lanes.contains(it.lane))
     }
 
     /// Whether it can be stored and served too: every bundle is here.

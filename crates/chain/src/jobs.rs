@@ -3,10 +3,10 @@
 
 use std::sync::Arc;
 
-use larkspur_proof::{Committee, Header, MemberSet};
+use larkspur_proof::{Committee, Header};
 
 use crate::{
-    ChainState, Contents, Derived, Halt, IdIndex, IndexFailure, Source, UncertifiedBatch,
+    ChainState, Contents, Derived, Halt, IdIndex, IndexFailure, LaneSet, Source, UncertifiedBatch,
     derive::{Derivation, End},
 };
 
@@ -35,7 +35,7 @@ impl Deriver {
         &mut self,
         contents: &Contents,
         state: Arc<ChainState>,
-        good: MemberSet,
+        good: LaneSet,
     ) -> Result<Arc<Derived>, Halt> {
         let derivation = Derivation::new(&self.committee, (&self.log_end, &*self.ids), &self.ahead);
         let derived = Arc::new(derivation.run(contents, state, good)?);

@@ -17,7 +17,6 @@ use crate::{
     pace::Pace,
     peers::{Buckets, Peers},
     readiness::Readiness,
-    relief::Relief,
     scale::Scale,
 };
 
@@ -39,7 +38,6 @@ pub struct Context {
     pub is_informed: bool,
     pub peers: Peers,
     pub readiness: Readiness,
-    pub relief: Relief,
     pub buckets: Buckets,
     pub outbox: Outbox,
 }

@@ -16,7 +16,6 @@ use crate::{
     pacemaker::Pacemaker,
     peers::{Buckets, Peers},
     proposer::{Proposer, Timing},
-    relief::Relief,
     sync::Fetcher,
     voter::Voter,
 };
@@ -82,7 +81,6 @@ impl Member {
                 clock: Clock::new(Now::default()),
                 rng: ChaCha20Rng::from_seed([0; 32]),
                 scale: Default::default(),
-                relief: Relief::new(committee.size()),
                 pace: Pace::new(tuning.prompt_ms),
                 cadence: Default::default(),
                 final_demand: Default::default(),

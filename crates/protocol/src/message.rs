@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use larkspur_chain::{
-    Block, BlockId, Bundle, BundleRef, Cursor, Lane, Manifest, PartialBatch, Rank, View, WholePart,
+    Block, BlockId, Bundle, BundleRef, Cursor, Lane, LaneSet, Manifest, PartialBatch, Rank, View,
+    WholePart,
 };
 use larkspur_proof::{
     Batch, CertifiedHeader, ClosingProof, Digest, Error, Height, Inbox, MemberSet, Round, Share,
@@ -237,23 +238,21 @@ impl Message {
     }
 }
 
-/// What a member vouches for in a block. Each set has the members whose lanes are meant.
+/// What a member vouches for in a block.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct LaneClaim {
-    /// "I have checked every client's signature of these light lanes, and all are good" (K2).
-    pub good_light: MemberSet,
-    /// The same for bulk lanes, which no block names yet.
-    pub good_bulk: MemberSet,
-    /// "I have the payloads of these bulk lanes on disk."
+    /// "I know that every client's signature of these lanes is good" (K2).
+    pub good: LaneSet,
+    /// "I have the payloads of these members' bulk lanes on disk."
     pub synced_bulk: MemberSet,
 }
 
-codec_of_fields!(LaneClaim { good_light, good_bulk, synced_bulk });
+codec_of_fields!(LaneClaim { good, synced_bulk });
 
 impl LaneClaim {
-    /// The claim that these members' light lanes are good.
-    pub fn of_light(good_light: MemberSet) -> Self {
-        Self { good_light, ..Self::default() }
+    /// The claim that these lanes are good.
+    pub fn of(good: LaneSet) -> Self {
+        Self { good, ..Self::default() }
     }
 }
 

@@ -10,8 +10,8 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
-use larkspur_chain::{BlockId, ChainState, Contents, Derived, Halt, Indexed, Log};
-use larkspur_proof::{Header, MemberSet};
+use larkspur_chain::{BlockId, ChainState, Contents, Derived, Halt, Indexed, LaneSet, Log};
+use larkspur_proof::Header;
 
 use crate::{
     Finished, Job,
@@ -72,7 +72,7 @@ impl Ahead {
 
     /// Takes the verdict on that block, and returns its batch if the draft was right. If not, every
     /// draft must be derived again.
-    pub fn decide(&mut self, good: MemberSet) -> Option<&Arc<Derived>> {
+    pub fn decide(&mut self, good: LaneSet) -> Option<&Arc<Derived>> {
         let Some(draft) = self.drafts.pop_front_if(|draft| draft.good == good) else {
             self.drafts.clear();
             return None;

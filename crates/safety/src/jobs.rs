@@ -5,8 +5,8 @@
 
 use std::{fmt, sync::Arc};
 
-use larkspur_chain::{ChainState, Contents, Derived, Deriver, Halt, Indexed, Indexer};
-use larkspur_proof::{Digest, MemberSet};
+use larkspur_chain::{ChainState, Contents, Derived, Deriver, Halt, Indexed, Indexer, LaneSet};
+use larkspur_proof::Digest;
 
 /// What a job does. One of each kind may be under way.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -34,13 +34,13 @@ pub(crate) enum Work {
 pub(crate) struct Underived {
     pub contents: Contents,
     pub state: Arc<ChainState>,
-    pub good: MemberSet,
+    pub good: LaneSet,
 }
 
 /// The batch that a block becomes if exactly these lanes turn out to be good (K2).
 pub(crate) struct Draft {
     pub derived: Arc<Derived>,
-    pub good: MemberSet,
+    pub good: LaneSet,
 }
 
 /// The result of a [`Job`]. Hand it back to the replica that asked for it.

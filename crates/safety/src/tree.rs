@@ -3,10 +3,10 @@
 use std::{cell::OnceCell, collections::BTreeMap, sync::Arc};
 
 use larkspur_chain::{
-    Block, BlockId, Body, Bundle, BundleRef, ChainState, Contents, Halt, Manifest, View,
+    Block, BlockId, Body, Bundle, BundleRef, ChainState, Contents, Halt, LaneSet, Manifest, View,
     rules::{LOG_TIME_AHEAD_MS, LOG_TIME_BEHIND_MS},
 };
-use larkspur_proof::{Committee, Digest, Height, Inbox, MemberSet};
+use larkspur_proof::{Committee, Digest, Height, Inbox};
 
 use crate::{Authenticator, Tc, Verified};
 
@@ -35,10 +35,10 @@ pub struct Node {
     tc: OnceCell<Option<Verified<Tc>>>,
     /// Its body is on disk, or on the way there. Others may rely on that, so it is kept.
     is_written: bool,
-    /// The lanes in which this member found every client's signature valid.
-    pub(crate) good_lanes: MemberSet,
-    /// The lanes in which it found an invalid one.
-    pub(crate) bad_lanes: MemberSet,
+    /// The lanes in which it knows every client's signature to be valid, other than by claims.
+    pub(crate) good_lanes: LaneSet,
+    /// The lanes in which its own check found an invalid one.
+    pub(crate) bad_lanes: LaneSet,
 }
 
 impl Node {
@@ -73,13 +73,13 @@ impl Node {
         self.contents.is_whole() && self.unverified.is_empty() && !self.is_forged
     }
 
-    /// The lanes in which this member found every client's signature valid.
-    pub fn good_lanes(&self) -> MemberSet {
+    /// The lanes in which it knows every client's signature to be valid, other than by claims.
+    pub fn good_lanes(&self) -> LaneSet {
         self.good_lanes
     }
 
-    /// The lanes in which it found an invalid one.
-    pub fn bad_lanes(&self) -> MemberSet {
+    /// The lanes in which its own check found an invalid one.
+    pub fn bad_lanes(&self) -> LaneSet {
         self.bad_lanes
     }
 

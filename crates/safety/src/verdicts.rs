@@ -2,14 +2,15 @@
 //!
 //! Whether a signature is valid is a fact, the same for everyone, so consensus need not wait for
 //! it. A member learns the fact by the time that the block commits: by its own check, or from f+1 others, of
-//! whom at least one is honest. Who checks what, and when, is up to the caller.
+//! whom at least one is honest. They say so in claims, or by acknowledging a bulk bundle (`witnesses.rs`).
+//! Who checks what, and when, is up to the caller.
 
 use std::sync::Arc;
 
-use larkspur_chain::{BlockId, Bundle, BundleRef};
-use larkspur_proof::{Committee, Digest, Height, MemberId, MemberSet, Transaction};
+use larkspur_chain::{BlockId, Bundle, BundleRef, Lane, LaneSet};
+use larkspur_proof::{Committee, Digest, Height, MemberId, Transaction};
 
-use crate::{Node, tally::ByHeight};
+use crate::{Node, tally::ByHeight, witnesses::Witnesses};
 
 /// Some bundles whose clients' signatures this member will check.
 #[derive(Debug)]
@@ -68,33 +69,43 @@ impl Finding {
     }
 }
 
-/// A lane's part of a block is good once every bundle in it was found good, and bad once any was not (K2).
-pub(crate) fn record(node: &mut Node, finding_of: impl Fn(&BundleRef) -> Option<Finding>) {
-    let lanes = node.block().lanes();
-    let (mut good, mut bad) = (lanes, MemberSet::default());
-    for name in node.block().bundles.iter().filter(|name| lanes.contains(name.lane.member())) {
-        let is_good = finding_of(name).filter(|it| it.name == *name).map(|it| it.is_good);
-        if is_good != Some(true) {
-            good.remove(name.lane.member());
+/// A lane's part of a block is good once every bundle in it is known to be good, by this member's
+/// finding or by its `witnesses` (K5). It is bad once this member has found any bundle bad (K2).
+pub(crate) fn record(
+    node: &mut Node,
+    witnesses: &Witnesses,
+    finding_of: impl Fn(&BundleRef) -> Option<Finding>,
+) {
+    let open = open_lanes(node);
+    let (mut not_good, mut bad) = (LaneSet::default(), LaneSet::default());
+    for name in node.block().bundles.iter().filter(|name| open.contains(name.lane)) {
+        let found_good = finding_of(name).filter(|it| it.name == *name).map(|it| it.is_good);
+        if !found_good.unwrap_or_else(|| witnesses.is_good(name)) {
+            not_good.insert(name.lane);
         }
-        if is_good == Some(false) {
-            bad.insert(name.lane.member());
+        if found_good == Some(false) {
+            bad.insert(name.lane);
         }
     }
-    node.good_lanes.0 |= good.0;
-    node.bad_lanes.0 |= bad.0;
+    node.good_lanes = node.good_lanes | (open - not_good);
+    node.bad_lanes = node.bad_lanes | bad;
+}
+
+/// The lanes of a block that only claims can have decided so far.
+fn open_lanes(node: &Node) -> LaneSet {
+    node.block().lanes() - node.good_lanes - node.bad_lanes
 }
 
 /// The lanes of a block in which no bad signature has been found so far.
-pub fn unrefuted_lanes(node: &Node) -> MemberSet {
-    MemberSet(node.block().lanes().0 & !node.bad_lanes.0)
+pub fn unrefuted_lanes(node: &Node) -> LaneSet {
+    node.block().lanes() - node.bad_lanes
 }
 
-/// What other members say that they have checked.
+/// What other members say that they know to be good.
 pub struct Verdicts {
     max_faulty: usize,
     /// The block, and the lanes in it, that each member says are good.
-    claims: ByHeight<(Digest, MemberSet)>,
+    claims: ByHeight<(Digest, LaneSet)>,
 }
 
 impl Verdicts {
@@ -102,29 +113,28 @@ impl Verdicts {
         Self { max_faulty: committee.max_faulty(), claims: ByHeight::new(sequenced) }
     }
 
-    pub fn add_claim(&mut self, from: MemberId, block: BlockId, lanes: MemberSet) {
+    pub fn add_claim(&mut self, from: MemberId, block: BlockId, lanes: LaneSet) {
         if let Some(claims) = self.claims.at_mut(block.height) {
             let known = claims.get(&from).filter(|(digest, _)| *digest == block.digest);
-            let known = known.map_or(0, |(_, known)| known.0);
-            claims.insert(from, (block.digest, MemberSet(known | lanes.0)));
+            let known = known.map(|(_, known)| *known).unwrap_or_default();
+            claims.insert(from, (block.digest, known | lanes));
         }
     }
 
-    /// The verdict on signatures (K2): a lane is decided once this member has checked it, or f+1
-    /// others say that it is good.
-    pub fn undecided_lanes(&self, id: BlockId, node: &Node) -> MemberSet {
+    /// The verdict on signatures (K2): a lane is decided once this member knows of each of its bundles,
+    /// or f+1 others say that it is good.
+    pub fn undecided_lanes(&self, id: BlockId, node: &Node) -> LaneSet {
         let claims = self.claims.at(id.height);
         let claims: Vec<_> = claims.filter(|(_, (digest, _))| *digest == id.digest).collect();
-        let is_undecided = |&lane: &MemberId| {
+        let is_undecided = |&lane: &Lane| {
             let witnesses = claims.iter().filter(|(_, (_, lanes))| lanes.contains(lane));
             witnesses.count() <= self.max_faulty
         };
-        let unchecked = MemberSet(node.block().lanes().0 & !node.good_lanes.0 & !node.bad_lanes.0);
-        unchecked.iter().filter(is_undecided).collect()
+        open_lanes(node).iter().filter(is_undecided).collect()
     }
 
     /// The good lanes of a block, once it is derivable and every lane in it is decided.
-    pub fn good_lanes(&self, id: BlockId, node: &Node) -> Option<MemberSet> {
+    pub fn good_lanes(&self, id: BlockId, node: &Node) -> Option<LaneSet> {
         let is_decided =
             node.contents().is_derivable() && self.undecided_lanes(id, node).is_empty();
         is_decided.then(|| unrefuted_lanes(node))

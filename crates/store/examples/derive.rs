@@ -39,7 +39,11 @@ fn main() -> Result<(), Box<dyn Error>> {
         let contents = next_block(&committee, &state, per_block);
         state = Arc::new(state.after(&committee, contents.block()).ok_or("an invalid block")?);
         let started = Instant::now();
-        ahead.push(log.deriver(ahead.clone()).derive(&contents, state.clone(), MemberSet(1))?);
+        ahead.push(log.deriver(ahead.clone()).derive(
+            &contents,
+            state.clone(),
+            contents.block().lanes(),
+        )?);
         deriving += started.elapsed();
         blocks.push(contents);
         if ahead.len() > most_ahead {

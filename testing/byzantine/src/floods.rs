@@ -7,8 +7,8 @@ use larkspur_proof::{
     Committee, Digest, Height, MemberId, Transaction, TransactionDraft, Via, codec::Codec,
 };
 use larkspur_protocol::{
-    Acknowledgements, Block, BlockId, Bundle, BundleRef, Cursor, Event, Keys, LaneClaim, Load,
-    Message, Now, Progress, Qc, Rank, Sign, Statement, Status,
+    Acknowledgements, Block, BlockId, Bundle, BundleRef, Cursor, Event, Keys, LaneClaim, LaneSet,
+    Load, Message, Now, Progress, Qc, Rank, Sign, Statement, Status,
 };
 
 use crate::{engine::TICK_MS, well_signed};
@@ -119,7 +119,7 @@ impl Flooder {
             3 => Message::OrderVote(Rank { view: status.view, height }),
             _ => Message::Claim(
                 BlockId { height, digest: Digest(rand::random()) },
-                LaneClaim::of_light(status.connected),
+                LaneClaim::of(LaneSet::both(status.connected)),
             ),
         }
     }

@@ -1,11 +1,11 @@
-//! Which members check which lane (K1, K4).
+//! Which members check what (K1, K4).
 //!
-//! A lane's *row* is its own member and then the members after it, by number, without those that are
-//! not working. It depends on no block, so a member knows its part when a bundle arrives. Only a lane
-//! that dominates a block has a row that turns with the height, or its few checkers would set its rate.
+//! A *row* lists the working members in the order in which they are called on, from the lane's own
+//! member. A lane's row goes on by number. A bulk lane may carry more than a few members can check, so
+//! each of its bundles has a row of its own, which is shuffled.
 
-use larkspur_chain::{Block, Load};
-use larkspur_proof::{Height, MemberId, MemberSet};
+use larkspur_chain::BundleRef;
+use larkspur_proof::{MemberId, MemberSet};
 
 use crate::context::Context;
 
@@ -13,40 +13,27 @@ use crate::context::Context;
 pub const RESERVES: usize = 3;
 /// A lane can do without this many of its checkers, unless work queues.
 const LEAST_SPARE: usize = 2;
-/// A lane with fewer signatures in a block is no burden, whatever part of the block it is.
-const DOMINANT_SIGNATURES: usize = Load::BUNDLE_LIMIT.transactions / 2;
 
-/// The lanes that dominate one block, and its height.
-#[derive(Clone, Copy, Default)]
-pub struct Dominant {
-    pub lanes: MemberSet,
-    height: Height,
-}
-
-impl Dominant {
-    /// Those of a linked block that have a third of it, or four times an equal share.
-    pub fn in_block(block: &Block, size: usize) -> Self {
-        let mut parts = vec![0; size];
-        for name in &block.bundles {
-            parts[name.lane.member().index()] += name.load.transactions;
-        }
-        let all = block.load().transactions;
-        let least = DOMINANT_SIGNATURES.max((all / 3).min(4 * all / size));
-        let lanes = (0..).map(MemberId).zip(parts).filter(|(_, part)| *part >= least);
-        Self { lanes: lanes.map(|(lane, _)| lane).collect(), height: block.id().height }
-    }
+/// A member's part in checking one bulk bundle.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    /// It owes the check.
+    Checker,
+    /// It offers the check once it has given the others this many graces.
+    Reserve { graces: u64 },
 }
 
 /// This member's view of the rows, for one step.
 pub struct Rows {
     me: MemberId,
     size: usize,
-    max_faulty: usize,
     working: MemberSet,
-    relieved: MemberSet,
     /// How many members check each lane at once, and how many would with the spares.
     checkers: usize,
     with_spares: usize,
+    /// How many owe the check of each bulk bundle, and how many with those that offer it at once.
+    bulk_checkers: usize,
+    with_bulk_spares: usize,
 }
 
 impl Rows {
@@ -65,77 +52,93 @@ impl Rows {
             true => LEAST_SPARE,
             false => LEAST_SPARE.max(needed * working.len().saturating_sub(quorum) / quorum),
         };
-        let with_spares =
-            size.min(needed.saturating_add(cx.tuning.spare_checkers.unwrap_or(spare)));
-        let checkers = if is_busy && !is_high { needed } else { with_spares };
-        let relieved = if is_high { cx.relief.relieved(working) } else { MemberSet::default() };
-        Self { me: cx.me, size, max_faulty, working, relieved, checkers, with_spares }
-    }
-
-    /// The lanes that this member checks without waiting for others.
-    pub fn assigned(&self, dominant: Dominant) -> MemberSet {
-        match self.relieved.contains(self.me) {
-            true => MemberSet::default(),
-            false => {
-                self.lanes(MemberSet(self.working.0 & !self.relieved.0), self.checkers, dominant)
-            }
+        let with =
+            |spare| size.min(needed.saturating_add(cx.tuning.spare_checkers.unwrap_or(spare)));
+        Self {
+            me: cx.me,
+            size,
+            working,
+            checkers: if is_busy && !is_high { needed } else { with(spare) },
+            with_spares: with(spare),
+            bulk_checkers: with(1),
+            with_bulk_spares: with(1 + max_faulty / 3),
         }
     }
 
-    /// The lanes that it checks once so many groups of `reserves` have been called. With all of them,
+    /// The members whose lanes this one checks without waiting for others.
+    pub fn assigned(&self) -> MemberSet {
+        self.lanes(self.checkers)
+    }
+
+    /// Those that it checks once so many groups of `reserves` have been called. With all of them,
     /// that is every lane.
-    pub fn called(&self, reserves: usize, dominant: Dominant) -> MemberSet {
+    pub fn called(&self, reserves: usize) -> MemberSet {
         let group = (self.size - self.with_spares).div_ceil(RESERVES);
-        self.lanes(self.working, self.with_spares + reserves * group, dominant)
+        self.lanes(self.with_spares + reserves * group)
     }
 
-    /// Whether there are members that a turning row could bring in.
-    pub fn has_reserves(&self) -> bool {
-        self.checkers < self.working.len()
+    /// This member's part in checking another's bulk bundle.
+    pub fn role(&self, name: &BundleRef) -> Role {
+        let (owner, own_lot) = (name.lane.member(), lot(name, self.me));
+        let is_before = |&it: &MemberId| it == owner || lot(name, it) < own_lot;
+        let place = self.working.iter().filter(is_before).count();
+        let group = self.working.len().saturating_sub(self.with_bulk_spares).div_ceil(2).max(1);
+        match place.checked_sub(self.with_bulk_spares) {
+            None if place < self.bulk_checkers => Role::Checker,
+            None => Role::Reserve { graces: 0 },
+            Some(beyond) => Role::Reserve { graces: if beyond < group { 1 } else { 2 } },
+        }
     }
 
-    /// The lanes in whose rows fewer than `checkers` of the `counted` members come before this one.
-    fn lanes(&self, counted: MemberSet, checkers: usize, dominant: Dominant) -> MemberSet {
-        let Self { me, size, .. } = *self;
-        let id = |index: usize| MemberId((index % size) as u8);
+    /// The lanes in whose rows fewer than `checkers` working members come before this one.
+    fn lanes(&self, checkers: usize) -> MemberSet {
+        let Self { me, size, working, .. } = *self;
         let mut before = 0;
         let is_near = |&lane: &MemberId| {
-            before += usize::from(lane != me && counted.contains(lane));
+            before += usize::from(lane != me && working.contains(lane));
             before < checkers
         };
-        let fixed = (0..size).map(|steps| id(me.index() + size - steps)).take_while(is_near);
-
-        // Each height's checkers begin where the last one's ended, so the lane loads all members alike.
-        let others = size.max(2) - 1;
-        let first = (dominant.height.0 % others as u64) as usize * self.max_faulty;
-        let is_near = |&lane: &MemberId| {
-            let rest = (first..first + others).map(|nth| id(lane.index() + 1 + nth % others));
-            let before = [lane].into_iter().chain(rest).take_while(|&it| it != me);
-            before.filter(|&it| counted.contains(it)).count() < checkers
-        };
-        let turning = dominant.lanes.iter().filter(is_near);
-        fixed.filter(|&lane| !dominant.lanes.contains(lane)).chain(turning).collect()
+        let back = |steps| MemberId(((me.index() + size - steps) % size) as u8);
+        (0..size).map(back).take_while(is_near).collect()
     }
+}
+
+/// What orders a bulk bundle's row. Members that disagree on whether one is working differ by only one
+/// place. It need not be secret, so it is the output function of SplitMix64 on a bundle's place.
+fn lot(BundleRef { lane, cursor, .. }: &BundleRef, member: MemberId) -> u64 {
+    let seed = cursor.sequence << 16 | u64::from(lane.0) << 8 | u64::from(member.0);
+    let mut bits = seed.wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    bits = (bits ^ bits >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    bits = (bits ^ bits >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
+    bits ^ bits >> 31
 }
 
 #[cfg(test)]
 mod tests {
+    use larkspur_chain::{Cursor, Lane};
+
     use super::*;
 
     const ALL: MemberSet = MemberSet(0x7fff_ffff);
+    const DOWN: [u128; 4] = [0, 0x3ff0, 0x2222_2222, 0x7000_000e];
 
-    /// The lanes of one of 31 members, with twelve checkers for each lane.
-    fn lanes(me: MemberId, working: MemberSet, dominant: Dominant) -> MemberSet {
-        let (relieved, checkers, with_spares) = (MemberSet::default(), 12, 12);
-        Rows { me, size: 31, max_faulty: 10, working, relieved, checkers, with_spares }
-            .assigned(dominant)
+    /// The rows of one of 31 members, with twelve checkers for each lane.
+    fn rows(me: MemberId, working: MemberSet) -> Rows {
+        let (checkers, with_spares, bulk_checkers, with_bulk_spares) = (12, 12, 12, 15);
+        Rows { me, size: 31, working, checkers, with_spares, bulk_checkers, with_bulk_spares }
+    }
+
+    /// A bundle in member 0's bulk lane.
+    fn name(sequence: u64) -> BundleRef {
+        let cursor = Cursor { incarnation: 1, sequence };
+        BundleRef { lane: Lane::bulk(MemberId(0)), cursor, ..BundleRef::default() }
     }
 
     #[test]
     fn each_lane_has_as_many_working_checkers_and_each_of_those_as_many_working_lanes() {
         for down in [0, 0x3ff, 0x2222_2222, 0x7000_0007] {
             let working = MemberSet(ALL.0 & !down);
-            let lanes = |me| lanes(me, working, Dominant::default());
+            let lanes = |me| rows(me, working).assigned();
             for id in ALL.iter() {
                 assert_eq!(working.iter().filter(|&me| lanes(me).contains(id)).count(), 12);
             }
@@ -147,17 +150,27 @@ mod tests {
     }
 
     #[test]
-    fn a_dominant_lane_loads_all_other_members_about_alike() {
-        let lane = MemberId(4);
-        let checks = |me, height| {
-            let dominant = Dominant { lanes: [lane].into_iter().collect(), height: Height(height) };
-            lanes(me, ALL, dominant).contains(lane)
-        };
-        for height in 0..30 {
-            assert_eq!(ALL.iter().filter(|&me| checks(me, height)).count(), 12);
+    fn each_bulk_bundle_has_eleven_checkers_beside_its_member_and_the_rest_step_in_by_groups() {
+        for (down, sequence) in DOWN.into_iter().flat_map(|it| (0..50).map(move |nth| (it, nth))) {
+            let working = MemberSet(ALL.0 & !down);
+            let roles = working.iter().skip(1).map(|me| rows(me, working).role(&name(sequence)));
+            let roles = Vec::from_iter(roles);
+            let count = |role| roles.iter().filter(|&&it| it == role).count();
+            let reserves = [0, 1, 2].map(|graces| count(Role::Reserve { graces }));
+            let later = working.len() - 15;
+            assert_eq!((count(Role::Checker), reserves), (11, [3, later.div_ceil(2), later / 2]));
         }
-        for me in ALL.iter().filter(|&me| me != lane) {
-            assert!((1..=2).contains(&(0..3).filter(|&height| checks(me, height)).count()));
+    }
+
+    #[test]
+    fn a_bulk_lane_loads_all_other_working_members_about_alike() {
+        for working in DOWN.map(|down| MemberSet(ALL.0 & !down)) {
+            let mean = 11_000 / (working.len() - 1);
+            for me in working.iter().skip(1) {
+                let is_owed = |&nth: &u64| rows(me, working).role(&name(nth)) == Role::Checker;
+                let owed = (0..1_000).filter(is_owed).count();
+                assert!(owed.abs_diff(mean) < mean / 6, "{me} owes {owed}, and most {mean}");
+            }
         }
     }
 }

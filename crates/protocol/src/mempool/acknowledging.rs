@@ -1,7 +1,7 @@
 //! What members tell each other about bundles: acknowledgements (L4) and reports (L5).
 
 use larkspur_chain::{BundleRef, Cursor, Lane};
-use larkspur_proof::{MemberId, MemberSet};
+use larkspur_proof::MemberId;
 use larkspur_safety::Safety;
 
 use super::{Mempool, availability::Word, is_unsequenced, pool::PooledLane, sequenced};
@@ -55,16 +55,12 @@ impl Mempool {
         }
     }
 
-    /// Acknowledges the bulk bundles whose clients' signatures are known to be good (L4), in any order.
-    /// `is_good` gets a bundle's name, and who has acknowledged that. Admission has checked its own.
-    pub fn acknowledge_bulk(
-        &mut self,
-        cx: &Context,
-        is_good: impl Fn(&BundleRef, MemberSet) -> bool,
-    ) {
+    /// Acknowledges the bulk bundles whose clients' signatures are known to be good (K5), in any order.
+    /// Admission has checked its own.
+    pub fn acknowledge_bulk(&mut self, cx: &Context, safety: &Safety) {
         for lane in cx.committee.ids().map(Lane::bulk) {
             let names = self.unacknowledged(cx, lane).map(|(bundle, _)| *bundle.name());
-            let good = names.filter(|it| lane.member() == cx.me || is_good(it, self.holders(it)));
+            let good = names.filter(|name| lane.member() == cx.me || safety.is_known_good(name));
             for name in Vec::from_iter(good) {
                 self.pool[lane].promise(name.cursor);
                 self.say(cx, Word::Acknowledgement, name);
@@ -100,7 +96,6 @@ impl Mempool {
                 || 2 * unsent.held.iter().map(|it| it.load.bytes).sum::<usize>() > optimistic_bytes
         };
         if let Some((unsent, _)) = self.unsent.take_if(is_due) {
-            cx.relief.on_reported(cx.me, queue_ms, cx.clock.now_ms);
             send(cx, Recipient::All, Acknowledgements { queue_ms, ..unsent });
         }
     }

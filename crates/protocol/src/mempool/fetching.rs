@@ -5,6 +5,7 @@ use std::{iter, sync::Arc};
 
 use larkspur_chain::{Bundle, BundleRef, ChainState};
 use larkspur_proof::MemberSet;
+use larkspur_safety::Safety;
 
 use super::{Mempool, availability::Word};
 use crate::context::Context;
@@ -64,10 +65,11 @@ impl Mempool {
 
     /// Keeps a fetched bundle if it is available, and acknowledges it (L4). An honest member has verified
     /// its signature, and as a quorum has acknowledged it already, that helps no rival to a quorum.
-    pub fn on_fetched(&mut self, cx: &Context, bundle: &Arc<Bundle>) {
+    pub fn on_fetched(&mut self, cx: &Context, safety: &Safety, bundle: &Arc<Bundle>) {
         let lane = bundle.name().lane;
+        let is_good = !lane.is_bulk() || safety.is_known_good(bundle.name());
         // In its own lane, a member's acknowledgement shows that it has sent the bundle to all (L5).
-        if self.pool[lane].availability.keep(bundle) && lane.member() != cx.me {
+        if self.pool[lane].availability.keep(bundle) && lane.member() != cx.me && is_good {
             self.say(cx, Word::Acknowledgement, *bundle.name());
         }
     }
@@ -104,7 +106,7 @@ mod tests {
         acknowledge(member, 4, &[&short]);
         let lacking = |it: &Member| it.mempool.lacking(it.safety.committed_state());
         assert_eq!(lacking(member), [*first.name(), *second.name()]);
-        member.mempool.on_fetched(&member.cx, &first);
+        member.mempool.on_fetched(&member.cx, &member.safety, &first);
         assert_eq!(lacking(member), [*second.name()]);
     }
 
@@ -113,7 +115,7 @@ mod tests {
         for (view, peers, acknowledges) in [(2, 5, true), (2, 4, false), (1, 5, false)] {
             let (member, bundle) = (&mut Member::leader_of(1), bundle(view, 1, 0));
             acknowledge(member, peers, &[&bundle]);
-            member.mempool.on_fetched(&member.cx, &bundle);
+            member.mempool.on_fetched(&member.cx, &member.safety, &bundle);
             assert_eq!(member.mempool.holders(bundle.name()).contains(member.cx.me), acknowledges);
         }
     }

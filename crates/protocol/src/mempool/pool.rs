@@ -84,6 +84,11 @@ impl PooledLane {
         self.acknowledged.insert(self.waiting.remove(cursor).expect("it is waiting"));
     }
 
+    /// When a waiting bundle arrived.
+    pub fn waiting_since_ms(&self, name: &BundleRef) -> Option<u64> {
+        self.waiting.get(name).map(|held| held.arrived_ms)
+    }
+
     /// When an acknowledged bundle arrived.
     pub fn arrived_ms(&self, name: &BundleRef) -> Option<u64> {
         self.acknowledged.get(name).map(|held| held.arrived_ms)

@@ -46,6 +46,11 @@ impl Mempool {
         self.pool[lane].unacknowledged(cx.clock.now_ms)
     }
 
+    /// When a bundle arrived that this member has yet to acknowledge.
+    pub fn waiting_since_ms(&self, name: &BundleRef) -> Option<u64> {
+        self.pool.get(name.lane)?.waiting_since_ms(name)
+    }
+
     pub fn has_unverified(&self) -> bool {
         self.unverified.since_ms().is_some()
     }

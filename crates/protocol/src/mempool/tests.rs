@@ -4,6 +4,7 @@ use larkspur_chain::{ChainState, Checkpoint, Cursor};
 use larkspur_proof::{
     Digest, Entries, Transaction, codec::Codec, fixtures::Fixture, merkle::History,
 };
+use larkspur_safety::Check;
 
 use super::*;
 use crate::{
@@ -454,11 +455,18 @@ fn a_bulk_bundle_is_acknowledged_only_once_it_is_known_to_be_good() {
     });
     mempool.verify(cx, safety);
     mempool.acknowledge(cx, safety, 200);
-    let acknowledged = [&names[..0], &names[1..], &names[..1]].map(|good| {
-        mempool.acknowledge_bulk(cx, |name, _| good.contains(name));
-        names.iter().filter(|name| mempool.holders(name).contains(cx.me)).count()
-    });
-    assert_eq!(acknowledged, [0, 1, 2]);
+    let checked = Check::new(vec![mempool.bundle(&names[0]).unwrap().clone()]).run(|_| true);
+    let mut acknowledged_after = |news: &dyn Fn(&mut Safety)| {
+        news(safety);
+        mempool.acknowledge_bulk(cx, safety);
+        names.map(|name| mempool.holders(&name).contains(cx.me))
+    };
+    // Of seven members, three vouch for a bundle.
+    for (witness, is_enough) in [(4, false), (5, false), (6, true)] {
+        let says = |safety: &mut Safety| safety.on_acknowledgements(MemberId(witness), &names[1..]);
+        assert_eq!(acknowledged_after(&says), [false, is_enough]);
+    }
+    assert_eq!(acknowledged_after(&|safety| safety.on_checked(&checked)), [true, true]);
 }
 
 #[test]

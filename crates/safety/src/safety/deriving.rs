@@ -1,13 +1,13 @@
 //! From a block to its batch, and the shares that this member gives it.
 
 use larkspur_chain::{
-    BlockId, BundleRef, ChainLink, Checkpoint, Halt, Record, Source, UncertifiedBatch,
+    BlockId, BundleRef, ChainLink, Checkpoint, Halt, LaneSet, Record, Source, UncertifiedBatch,
 };
-use larkspur_proof::{Header, Height, MemberId, MemberSet};
+use larkspur_proof::{Header, Height, MemberId};
 
 use super::{Appended, Safety};
 use crate::{
-    Finding, Finished, Gap, Job, Node, Signer,
+    Checked, Finding, Finished, Gap, Job, Node, Signer,
     jobs::Underived,
     verdicts::{self, unrefuted_lanes},
 };
@@ -17,30 +17,49 @@ const JOB_BLOCKS: usize = Signer::MAX_TENTATIVE / 4;
 
 impl Safety {
     /// Notes which lanes of a block a member says that it found good (K2).
-    pub fn on_claim(&mut self, from: MemberId, block: BlockId, lanes: MemberSet) {
+    pub fn on_claim(&mut self, from: MemberId, block: BlockId, lanes: LaneSet) {
         assert!(self.committee.member(from).is_some(), "only a member can be a witness");
         self.verdicts.add_claim(from, block, lanes);
     }
 
-    /// Notes what this member's own checks have found in the bundles of a complete block.
+    /// Counts a member's acknowledgements, of which those of bulk bundles vouch for their signatures (K5).
+    pub fn on_acknowledgements(&mut self, from: MemberId, names: &[BundleRef]) {
+        assert!(self.committee.member(from).is_some(), "only a member can be a witness");
+        names.iter().for_each(|name| self.witnesses.add_acknowledgement(from, name));
+    }
+
+    /// Notes the bulk bundles that one of this member's own checks has found good (K5).
+    pub fn on_checked(&mut self, checked: &Checked) {
+        let good = checked.findings().iter().filter(|finding| finding.is_good());
+        good.for_each(|finding| self.witnesses.add_checked(finding.name()));
+    }
+
+    /// Whether this is an unsequenced bulk bundle whose clients' signatures are known to be valid. A
+    /// member must acknowledge no other bulk bundle, but for those that it has made itself (K5).
+    pub fn is_known_good(&self, name: &BundleRef) -> bool {
+        self.witnesses.is_good(name)
+    }
+
+    /// Counts toward the verdicts of a complete block what this member's own checks have found in its
+    /// bundles, and which of them are known to be good.
     pub fn record_findings(&mut self, id: BlockId, of: impl Fn(&BundleRef) -> Option<Finding>) {
         if let Some(node) = self.tree.get_mut(&id).filter(|node| node.contents().is_whole()) {
-            verdicts::record(node, of);
+            verdicts::record(node, &self.witnesses, of);
         }
     }
 
-    /// Counts this member's own lane as checked, since it verified those transactions when it took
-    /// them in (L1). A leader can make up bundles for that lane, so the block must be authentic.
-    pub fn accept_own_lane(&mut self, id: BlockId) {
-        let node = self.tree.get_mut(&id).filter(|node| node.is_authentic());
-        if let Some(node) = node.filter(|node| node.block().lanes().contains(self.me)) {
-            node.good_lanes.insert(self.me);
+    /// Counts this member's own lanes as checked, since it verified those transactions when it took
+    /// them in (L1). A leader can make up bundles for those lanes, so the block must be authentic.
+    pub fn accept_own_lanes(&mut self, id: BlockId) {
+        if let Some(node) = self.tree.get_mut(&id).filter(|node| node.is_authentic()) {
+            let own = LaneSet::both([self.me].into_iter().collect());
+            node.good_lanes = node.good_lanes | (node.block().lanes() & own);
         }
     }
 
     /// The lanes of a block whose clients' signatures are not known to be good or bad. The block must
     /// be in the tree, and need not be valid.
-    pub fn undecided_lanes(&self, id: BlockId) -> MemberSet {
+    pub fn undecided_lanes(&self, id: BlockId) -> LaneSet {
         self.verdicts.undecided_lanes(id, self.tree.get(&id).expect("it is in the tree"))
     }
 
@@ -86,7 +105,7 @@ impl Safety {
             && let Some(derived) = self.ahead.decide(good)
         {
             // A certificate takes a millisecond to verify, and only this member's clients want one.
-            if node.block().lanes().contains(self.me) {
+            if node.block().lanes().members().contains(self.me) {
                 self.certifier.want_early(derived.batch());
             }
         }
@@ -257,6 +276,7 @@ impl Safety {
         self.starts.on_appended(&self.committee, &checkpoint);
         self.views.forget_qcs_below(block.height);
         self.verdicts.forget_up_to(block.height);
+        self.witnesses.forget_up_to(&checkpoint.state);
         self.tree.set_root(checkpoint.state.clone());
         Ok(Appended { checkpoint, entries })
     }

@@ -3,7 +3,9 @@
 
 use std::{convert::Infallible, sync::Arc};
 
-use larkspur_chain::{Ballot, BlockId, Cursor, Halt, LogStart, Rank, UncertifiedBatch, View};
+use larkspur_chain::{
+    Ballot, BlockId, Cursor, Halt, LaneSet, LogStart, Rank, UncertifiedBatch, View,
+};
 use larkspur_proof::{Committee, EarlyHeader, Height, MemberId, MemberSet, Share, Signature};
 use larkspur_safety::{
     Authenticator, Check, EarlyShare, Finished, Job, PendingSync, Safety, SafetySetup, Signer,
@@ -137,7 +139,7 @@ impl Caller {
         self.fill(&next);
         self.peers.note_votes(next.block.ballot(), OTHERS);
         _ = self.safety.on_qc(MemberId(1), peers::qc(next.block.ballot(), OTHERS), true);
-        OTHERS.iter().for_each(|from| self.safety.on_claim(from, next.id(), MemberSet(15)));
+        OTHERS.iter().for_each(|from| self.safety.on_claim(from, next.id(), LaneSet::ALL));
         self.sign_early(plainly)
     }
 
@@ -302,7 +304,8 @@ impl Caller {
     }
 
     fn handle_block(&mut self, choices: &mut Choices) -> Option<()> {
-        let (proposal, lanes) = (self.proposal(choices)?, MemberSet(choices.below(16).into()));
+        let (proposal, lanes) =
+            (self.proposal(choices)?, LaneSet::both(MemberSet(choices.below(16).into())));
         let (safety, id) = (&mut self.safety, proposal.id());
         safety.tree_mut().insert(proposal.block.clone());
         for _ in 0..4 {
@@ -311,12 +314,11 @@ impl Caller {
                 1 => _ = safety.tree_mut().link(id),
                 2 => _ = safety.tree_mut().fill_relayed(id, &choices.recent(&proposal.bundles)?),
                 3 => _ = safety.authenticate(id),
-                4 => safety.accept_own_lane(id),
+                4 => safety.accept_own_lanes(id),
                 5 => safety.on_claim(choices.member(), id, lanes),
                 _ => {
                     let bundles = safety.tree().get(&id)?.contents().bundles();
-                    let bundles =
-                        bundles.filter(|it| lanes.contains(it.name().lane.member())).cloned();
+                    let bundles = bundles.filter(|it| lanes.contains(it.name().lane)).cloned();
                     let checked = Check::new(bundles.collect()).run(|_| !choices.one_in(2));
                     let findings = checked.findings();
                     safety.record_findings(id, |name| {
@@ -413,7 +415,7 @@ impl Caller {
         let recent = self.peers.proposals.iter().rev().take(4 - usize::from(choices.below(4)));
         for proposal in Vec::from_iter(recent.cloned()) {
             self.fill(&proposal);
-            OTHERS.iter().for_each(|from| self.safety.on_claim(from, proposal.id(), MemberSet(15)));
+            OTHERS.iter().for_each(|from| self.safety.on_claim(from, proposal.id(), LaneSet::ALL));
         }
         self.work(choices);
         self.watching_batches(Safety::sign_early).ok()
@@ -433,7 +435,7 @@ impl Caller {
                 assert!(self.safety.undecided_lanes(id).is_empty(), "K2: a batch has no verdict");
                 let node = self.safety.tree().get(&id).expect("it has just been decided");
                 self.batches.note_derived(&derived.with_payloads(node.contents()).0);
-                let good = MemberSet(!node.bad_lanes().0);
+                let good = LaneSet::ALL - node.bad_lanes();
                 let faults = std::mem::take(&mut *self.index_faults.lock());
                 let again = log.deriver(ahead[..nth].to_vec()).derive(node.contents(), state, good);
                 *self.index_faults.lock() = faults;

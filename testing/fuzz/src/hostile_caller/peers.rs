@@ -161,7 +161,7 @@ impl Proposal {
         self.inbox.iter().for_each(|inbox| contents.fill_inbox(inbox));
         let last = log.last().cloned().into_iter().collect();
         let (end, _) = Log::new(committee.clone(), Box::new(ids), None, last).ok()?;
-        let derived = end.deriver(Vec::new()).derive(&contents, state, MemberSet(u128::MAX));
+        let derived = end.deriver(Vec::new()).derive(&contents, state, contents.block().lanes());
         log.push(derived.ok()?.with_payloads(&contents).0);
         Some(log)
     }

@@ -4,8 +4,8 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use larkspur_proof::{MemberId, MemberSet};
 use larkspur_protocol::{
-    Block, BlockId, Bundle, BundleRef, Cursor, Event, LaneClaim, Message, Progress, Qc, Rank,
-    Status, Tc, View, interleave,
+    Block, BlockId, Bundle, BundleRef, Cursor, Event, LaneClaim, LaneSet, Message, Progress, Qc,
+    Rank, Status, Tc, View, interleave,
 };
 
 use super::{Behavior, Context};
@@ -162,7 +162,7 @@ impl Behavior for UnknownLane {
                     vec![BundleRef { lane: MemberId(127).into(), ..BundleRef::default() }];
                 let forgery = Arc::new(Block { bundles, ..Block::clone(&block) });
                 context.messages.push((to, Message::Proposal(forgery.clone(), progress)));
-                Some(Message::Claim(forgery.id(), LaneClaim::of_light(MemberSet(u128::MAX))))
+                Some(Message::Claim(forgery.id(), LaneClaim::of(LaneSet::ALL)))
             }
             _ => Some(sent),
         }

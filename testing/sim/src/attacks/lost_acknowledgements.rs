@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use larkspur_proof::{Digest, MemberId, MemberSet};
 use larkspur_protocol::{
-    Acknowledgements, Bundle, BundleRef, Cursor, Event, LaneClaim, Message, Statement, Status,
+    Acknowledgements, Bundle, BundleRef, Cursor, Event, LaneClaim, LaneSet, Message, Statement,
+    Status,
 };
 
 use super::{Behavior, Context, SMALL_BYTES};
@@ -146,10 +147,7 @@ impl Behavior for LostAcknowledgements {
             {
                 context.broadcast(&Message::Vote(context.vote(block.ballot())));
                 context.broadcast(&Message::OrderVote(block.rank()));
-                context.broadcast(&Message::Claim(
-                    block.id(),
-                    LaneClaim::of_light(context.committee.ids().collect()),
-                ));
+                context.broadcast(&Message::Claim(block.id(), LaneClaim::of(LaneSet::ALL)));
             }
             _ => {}
         }

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use larkspur_proof::{Batch, Height, MemberId, MemberSet, codec::Codec};
 use larkspur_protocol::{
-    Ballot, Block, BlockId, Bundle, Cursor, Event, LaneClaim, Load, Message, Progress, Qc, Rank,
-    Report, Statement, Status, Timeout, View, Vote, leader,
+    Ballot, Block, BlockId, Bundle, Cursor, Event, LaneClaim, LaneSet, Load, Message, Progress, Qc,
+    Rank, Report, Statement, Status, Timeout, View, Vote, leader,
 };
 
 use super::{Behavior, Context};
@@ -177,7 +177,7 @@ impl MessageSpam {
                 Message::ContentsRequest(Some(block.id()), names, true, false)
             }
             5 => Message::OrderVote(Rank { view, height }),
-            6 => Message::Claim(block, LaneClaim::of_light(MemberSet(u128::MAX))),
+            6 => Message::Claim(block, LaneClaim::of(LaneSet::ALL)),
             7 => Message::Share(height, block.digest, context.keys.share(&block.digest)),
             8 => Message::RecoveryNonce(context.rng.any().into()),
             9 => {

@@ -2,9 +2,9 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use larkspur_proof::{Digest, Height, MemberId, MemberSet, Signature};
+use larkspur_proof::{Digest, Height, MemberId, Signature};
 use larkspur_protocol::{
-    Bundle, Event, LaneClaim, Message, Rank, Report, Status, Timeout, View, Vote,
+    Bundle, Event, LaneClaim, LaneSet, Message, Rank, Report, Status, Timeout, View, Vote,
 };
 
 use super::{Behavior, Context};
@@ -63,17 +63,14 @@ pub struct FalseChecks;
 impl Behavior for FalseChecks {
     fn on_event(&mut self, context: &mut Context, event: &Event) -> bool {
         if let Event::Message(_, Message::Proposal(block, _)) = event {
-            context
-                .broadcast(&Message::Claim(block.id(), LaneClaim::of_light(MemberSet(u128::MAX))));
+            context.broadcast(&Message::Claim(block.id(), LaneClaim::of(LaneSet::ALL)));
         }
         true
     }
 
     fn on_send(&mut self, _: &mut Context, _: MemberId, message: Message) -> Option<Message> {
         match message {
-            Message::Claim(block, _) => {
-                Some(Message::Claim(block, LaneClaim::of_light(MemberSet(u128::MAX))))
-            }
+            Message::Claim(block, _) => Some(Message::Claim(block, LaneClaim::of(LaneSet::ALL))),
             _ => Some(message),
         }
     }

@@ -56,7 +56,7 @@ impl fmt::Display for Brief<'_> {
                 write!(f, "timeout v{}, {}", timeout.view, proofs(progress))
             }
             Message::Claim(id, lanes) => {
-                write!(f, "checked {} {:b}", block(*id), lanes.good_light.0)
+                write!(f, "checked {} {:b} {:b}", block(*id), lanes.good.light.0, lanes.good.bulk.0)
             }
             Message::Share(height, header, _) => {
                 write!(f, "share h{height} {:.4}", header.to_string())
