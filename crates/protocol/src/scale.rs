@@ -24,19 +24,24 @@ const MEMORY_MS: u64 = 10_000;
 
 /// The two clocks when a batch joined the log.
 #[derive(Clone, Copy)]
-struct Appending {
-    now_ms: u64,
-    log_time_ms: u64,
+pub struct Appending {
+    pub now_ms: u64,
+    pub log_time_ms: u64,
 }
 
+/// The most that the log, or one lane of it, has lately grown by within some span of time.
 #[derive(Default)]
-pub struct Scale {
-    /// The batches of the last [`SPAN_MS`], oldest first. Log time rises with each, which bounds them.
+pub struct Growth {
+    /// The batches of the last span, oldest first. Log time rises with each, which bounds them.
     batches: VecDeque<(Appending, Load)>,
     /// The most that they have lately held, and when.
     transactions: Peak,
     bytes: Peak,
 }
+
+/// The log's growth within [`SPAN_MS`].
+#[derive(Default)]
+pub struct Scale(Growth);
 
 #[derive(Clone, Copy, Default)]
 struct Peak {
@@ -57,18 +62,13 @@ impl Peak {
     }
 }
 
-impl Scale {
-    pub fn on_appended(&mut self, Appended { checkpoint, entries }: &Appended, now_ms: u64) {
-        let load = Load { transactions: entries.count() as usize, bytes: entries.bytes() };
-        self.add(Appending { now_ms, log_time_ms: checkpoint.state.log_time_ms }, load);
-    }
-
+impl Growth {
     /// A batch counts only while it is recent by both clocks. A member that works off a backlog sees
     /// old batches in quick succession, and a leader can hold log time back.
-    fn add(&mut self, at: Appending, load: Load) {
+    pub fn add(&mut self, at: Appending, load: Load, span_ms: u64) {
         self.batches.push_back((at, load));
         let is_old = |(then, _): &mut (Appending, Load)| {
-            (at.now_ms - then.now_ms).max(at.log_time_ms.abs_diff(then.log_time_ms)) >= SPAN_MS
+            (at.now_ms - then.now_ms).max(at.log_time_ms.abs_diff(then.log_time_ms)) >= span_ms
         };
         while self.batches.pop_front_if(is_old).is_some() {}
         let recent: Load = self.batches.iter().map(|&(_, load)| load).sum();
@@ -76,18 +76,29 @@ impl Scale {
         self.bytes.raise(recent.bytes, at.now_ms);
     }
 
-    /// How much the log grows by in `span_ms` at its recent rate.
-    pub fn recent_bytes(&self, span_ms: u64, now_ms: u64) -> usize {
-        ((self.bytes.remembered(now_ms) as u64).saturating_mul(span_ms) / SPAN_MS) as usize
+    pub fn peak(&self, now_ms: u64) -> Load {
+        let [transactions, bytes] = [self.transactions, self.bytes].map(|it| it.remembered(now_ms));
+        Load { transactions, bytes }
+    }
+}
+
+impl Scale {
+    pub fn on_appended(&mut self, Appended { checkpoint, entries }: &Appended, now_ms: u64) {
+        let load = Load { transactions: entries.count() as usize, bytes: entries.bytes() };
+        self.add(Appending { now_ms, log_time_ms: checkpoint.state.log_time_ms }, load);
+    }
+
+    fn add(&mut self, at: Appending, load: Load) {
+        self.0.add(at, load, SPAN_MS);
     }
 
     /// The most that this member puts in a block.
     pub fn full_block(&self, now_ms: u64) -> Load {
-        let (base, most) = (Load::BASE_BLOCK, Load::BLOCK_LIMIT);
-        let part = |peak: Peak| (peak.remembered(now_ms) as u64 * BLOCK_MS / SPAN_MS) as usize;
+        let (base, most, peak) = (Load::BASE_BLOCK, Load::BLOCK_LIMIT, self.0.peak(now_ms));
+        let part = |amount: usize| (amount as u64 * BLOCK_MS / SPAN_MS) as usize;
         Load {
-            transactions: part(self.transactions).clamp(base.transactions, most.transactions),
-            bytes: part(self.bytes).clamp(base.bytes, most.bytes),
+            transactions: part(peak.transactions).clamp(base.transactions, most.transactions),
+            bytes: part(peak.bytes).clamp(base.bytes, most.bytes),
         }
     }
 }

@@ -1,20 +1,65 @@
-//! How much of each lane a leader proposes before it is available (L8): the lane's *advance*.
+//! How much of a member's lanes a leader proposes before it is available (L8): the member's *advance*.
 //!
-//! The leader may have to serve all of that to every voter. Each lane has its own limit, and loses it
-//! only by its own bundles, so Byzantine lanes cannot use up what honest ones are allowed.
+//! The leader may have to serve all of that to every voter, and its signatures may be unchecked. Each
+//! member has its own limit, and loses it only by its own bundles, so Byzantine members cannot use up
+//! what honest ones are allowed.
 
+use larkspur_chain::BundleRef;
 use larkspur_proof::{MemberId, MemberSet};
 
+use super::pool::Pool;
 use crate::context::Context;
 
 /// Requests for a lane's bundles count together if they come within this time of the first. It is also
 /// how long a lane loses its advance the first time, as an honest member's link can stall too.
 const SHORT_PAUSE_MS: u64 = 2_000;
 
-/// The most that a lane may put at risk. So f lanes together get half of a full block. At its least,
-/// twenty copies of that take 170 ms on a link of 1 Gbit/s, which the deadline allows for.
-pub fn advance_bytes(cx: &Context) -> usize {
-    cx.optimistic_bytes() / cx.committee.max_faulty().max(1)
+/// A bulk lane leaves one part in this many of the advance for its member's light lane.
+const LIGHT_RESERVE_PARTS: usize = 4;
+
+/// What a leader may still put at risk of each member's bundles.
+pub struct Advances {
+    max_faulty: usize,
+    light_reserve_bytes: usize,
+    /// By member.
+    left_bytes: Vec<usize>,
+}
+
+impl Advances {
+    /// f members together get half of a full block. At its least, twenty copies of that take 170 ms on a
+    /// link of 1 Gbit/s, which the deadline allows for.
+    pub fn full(cx: &Context) -> Self {
+        let max_faulty = cx.committee.max_faulty();
+        Self::new(cx.committee.size(), max_faulty, cx.optimistic_bytes() / max_faulty.max(1))
+    }
+
+    pub fn new(size: usize, max_faulty: usize, bytes: usize) -> Self {
+        let light_reserve_bytes = bytes / LIGHT_RESERVE_PARTS;
+        Self { max_faulty, light_reserve_bytes, left_bytes: vec![bytes; size] }
+    }
+
+    pub fn allow(&self, pool: &Pool, name: &BundleRef) -> bool {
+        let reserved = if name.lane.is_bulk() { self.light_reserve_bytes } else { 0 };
+        let left_bytes = self.left_bytes[name.lane.member().index()].saturating_sub(reserved);
+        self.at_risk_bytes(pool, name) <= left_bytes
+    }
+
+    /// Counts a bundle of a block that is not in the log yet.
+    pub fn take(&mut self, pool: &Pool, name: &BundleRef) {
+        let (index, bytes) = (name.lane.member().index(), self.at_risk_bytes(pool, name));
+        self.left_bytes[index] = self.left_bytes[index].saturating_sub(bytes);
+    }
+
+    /// How much of a bundle the leader may have to serve to each voter. It shares that with the other
+    /// holders, of which f may be lying. A bulk bundle may also wait in a long queue at the voters that
+    /// have yet to acknowledge it, so more than a few holders do not make it count for less.
+    fn at_risk_bytes(&self, pool: &Pool, name: &BundleRef) -> usize {
+        let availability = &pool[name.lane].availability;
+        let holders = availability.tally(name).map_or(0, |tally| tally.acknowledged.len());
+        let most = if name.lane.is_bulk() { 1 + self.max_faulty / 3 } else { usize::MAX };
+        let honest = holders.saturating_sub(self.max_faulty).clamp(1, most);
+        if availability.is_available(name) { 0 } else { name.load.bytes.div_ceil(honest) }
+    }
 }
 
 /// Who has lately had to ask for one lane's bundles.

@@ -14,7 +14,7 @@ use super::{
     queue::{Held, Queue},
     stockpiles::LastTurn,
 };
-use crate::admission::cost;
+use crate::{admission::cost, scale::Growth};
 
 /// How long a lane that forged a signature is not acknowledged.
 const BARRED_MS: u64 = 60_000;
@@ -34,6 +34,8 @@ pub struct PooledLane {
     pub is_quiet: bool,
     pub shortage: Shortage,
     pub last_turn: LastTurn,
+    /// What it has lately added to the log (L12).
+    pub growth: Growth,
 }
 
 impl PooledLane {
@@ -89,6 +91,14 @@ impl PooledLane {
         self.waiting.get(name).map(|held| held.arrived_ms)
     }
 
+    /// The first bundle from `cursor` on that a leader may propose before it is available (L8). A light
+    /// one must be acknowledged. A bulk one may still wait for its check.
+    pub fn first_held(&self, cursor: Cursor) -> Option<&Held> {
+        let waiting = self.waiting.first_from(cursor).filter(|it| it.bundle.name().lane.is_bulk());
+        let held = self.acknowledged.first_from(cursor).into_iter().chain(waiting);
+        held.min_by_key(|it| it.bundle.name().cursor)
+    }
+
     /// When an acknowledged bundle arrived.
     pub fn arrived_ms(&self, name: &BundleRef) -> Option<u64> {
         self.acknowledged.get(name).map(|held| held.arrived_ms)
@@ -132,6 +142,7 @@ impl Pool {
             is_quiet: false,
             shortage: Shortage::default(),
             last_turn: LastTurn::default(),
+            growth: Growth::default(),
         };
         Self { lanes: Lane::all(committee.size()).map(lane).collect() }
     }

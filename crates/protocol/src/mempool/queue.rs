@@ -38,6 +38,10 @@ impl Queue {
         self.at(name.cursor).filter(|held| held.bundle.name() == name)
     }
 
+    pub fn first_from(&self, cursor: Cursor) -> Option<&Held> {
+        self.bundles.range(cursor..).next().map(|(_, held)| held)
+    }
+
     pub fn newest(&self) -> Option<Cursor> {
         self.bundles.keys().next_back().copied()
     }

@@ -2,14 +2,15 @@
 
 use std::{iter, sync::Arc};
 
-use larkspur_chain::{Bundle, BundleRef, Cursor, Load};
+use larkspur_chain::{Bundle, BundleRef, Cursor, Lane, Load};
 use larkspur_proof::{MemberId, MemberSet, Signature, fixtures::Fixture};
 
 use super::{
+    advance::Advances,
     availability::{Availability, Word},
     pool::Pool,
     selection::Selector,
-    stockpiles::Budget,
+    stockpiles::Budgets,
 };
 
 pub const SIZE: usize = 31;
@@ -40,7 +41,7 @@ impl Scene {
     /// A bundle of `count` transactions arrives from its own member.
     pub fn arrive(
         &mut self,
-        lane: MemberId,
+        lane: impl Into<Lane>,
         (incarnation, sequence): (u64, u64),
         count: usize,
     ) -> BundleRef {
@@ -70,9 +71,11 @@ impl Scene {
         cursors: &[Cursor],
         optimistic_bytes: usize,
     ) -> Vec<BundleRef> {
-        let limits = (Load::BASE_BLOCK, vec![optimistic_bytes; 2 * SIZE]);
-        let budget = Budget::new(self.punctual, 2 * SIZE, self.budget_bytes);
-        self.selector.select((&self.pool.lanes, cursors), limits, budget, 0).bundles
+        let advances = Advances::new(SIZE, self.fixture.committee.max_faulty(), optimistic_bytes);
+        let budgets = Budgets::new(self.punctual, vec![self.budget_bytes; 2 * SIZE]);
+        self.selector
+            .select((&self.pool, cursors), (Load::BASE_BLOCK, advances, budgets), 0)
+            .bundles
     }
 
     pub fn availability(&mut self) -> &mut Availability {

@@ -2,12 +2,16 @@
 
 use std::iter;
 
-use larkspur_chain::{BundleRef, ChainState, Cursor, Lane, Load, rules::BLOCK_BUNDLES};
+use larkspur_chain::{BundleRef, ChainState, Cursor, Lane, LaneKind, Load, rules::BLOCK_BUNDLES};
 use larkspur_proof::MemberId;
 use larkspur_safety::Safety;
 
 use super::{
-    Mempool, advance::advance_bytes, availability::Tally, pool::PooledLane, stockpiles::Budget,
+    Mempool,
+    advance::Advances,
+    availability::Tally,
+    pool::{Pool, PooledLane},
+    stockpiles::Budgets,
 };
 use crate::context::Context;
 
@@ -28,27 +32,26 @@ pub struct Selection {
 /// What a leader remembers from one selection to the next.
 #[derive(Default)]
 pub struct Selector {
-    /// The lane whose turn it was when a block last became full, or used up the budget (L12).
+    /// The lane whose turn it was when a block last became full.
     cut_off: usize,
 }
 
 impl Mempool {
     /// The bundles for a child of `parent` (L3, L8).
     pub fn select(&mut self, cx: &Context, safety: &Safety, parent: &ChainState) -> Selection {
-        let (committed, now_ms) = (&safety.committed_state().cursors, cx.clock.now_ms);
-        let most_bytes = advance_bytes(cx);
-        let lanes = self.pool.lanes.iter().zip(committed.iter().zip(&parent.cursors));
-        let lanes = Lane::all(cx.committee.size()).zip(lanes);
-        let left = |(id, (lane, (&from, &to))): (Lane, (&PooledLane, (&Cursor, &Cursor)))| match id
-            .is_bulk()
-            || lane.shortage.is_paused(now_ms)
-        {
-            true => 0,
-            false => most_bytes.saturating_sub(lane.at_risk_bytes(from, to)),
-        };
-        let limits = (cx.full_block(), lanes.map(left).collect());
-        let budget = Budget::after(cx, safety, &self.pool.lanes, parent.ballot.block);
-        self.selector.select((&self.pool.lanes, &parent.cursors), limits, budget, now_ms)
+        let (mut advances, mut budgets) = (Advances::full(cx), Budgets::full(cx, &self.pool));
+        let (tree, committed) = (safety.tree(), safety.committed_state().ballot.block.height);
+        let blocks = tree.ancestry(parent.ballot.block);
+        for (id, node) in blocks.take_while(|(id, _)| id.height > tree.height()) {
+            for name in &node.block().bundles {
+                advances.take(&self.pool, name);
+                if id.height > committed {
+                    budgets.take(&self.pool, name);
+                }
+            }
+        }
+        let limits = (cx.full_block(), advances, budgets);
+        self.selector.select((&self.pool, &parent.cursors), limits, cx.clock.now_ms)
     }
 
     /// Takes note of a newly committed block's bundles (L12).
@@ -66,12 +69,19 @@ impl Mempool {
         }
     }
 
-    /// Slow leaders (T10): since when a quorum has acknowledged this member's first bundle after
-    /// `proposed`. Only one that it has sent since it started counts, as all were sent that.
-    pub fn unproposed_since_ms(&self, me: MemberId, proposed: &ChainState) -> Option<u64> {
-        let tallies =
-            self.pool.lanes[me.index()].availability.next_tallies(proposed.cursors[me.index()]);
-        tallies.filter(|it| it.acknowledged.contains(me)).filter_map(|it| it.acknowledged_ms).min()
+    /// Slow leaders (T10): this member's first bundles after `proposed`, and since when a quorum has
+    /// acknowledged each. Only those that it has sent since it started count, as all were sent them.
+    pub fn unproposed(
+        &self,
+        me: MemberId,
+        proposed: &ChainState,
+    ) -> impl Iterator<Item = (&BundleRef, u64)> {
+        let lanes = LaneKind::ALL.map(|kind| Lane::of(me, kind));
+        let lanes = lanes.map(|it| (&self.pool[it].availability, proposed.cursor(it)));
+        let next =
+            lanes.into_iter().flat_map(|(lane, at)| lane.next_tallies(at.unwrap_or_default()));
+        let sent = next.filter(move |(_, tally)| tally.acknowledged.contains(me));
+        sent.filter_map(|(name, tally)| Some((name, tally.acknowledged_ms?)))
     }
 
     /// Since when a leader has owed a commit after `committed`: of a due bundle (L5), or of a round.
@@ -79,7 +89,7 @@ impl Mempool {
         let lanes =
             Lane::all(self.pool.lanes.len() / 2).zip(&self.pool.lanes).zip(&committed.cursors);
         let bundles_ms = lanes.flat_map(|((id, lane), &cursor)| {
-            let tallies = lane.availability.next_tallies(cursor);
+            let tallies = lane.availability.next_tallies(cursor).map(|(_, tally)| tally);
             // All were sent a bundle of its own that it holds, but perhaps not one from before a restart.
             let is_own = move |it: &Tally| id.member() == me && it.acknowledged.contains(me);
             let due_ms = |it: &Tally| Some(it.due_ms?.max(lane.last_turn.reached_ms()));
@@ -89,37 +99,40 @@ impl Mempool {
     }
 }
 
+/// What each light lane gets of a block before any bulk lane gets anything. The shares of all leave room
+/// for a turn, so light lanes cannot starve bulk ones.
+pub fn light_share(full_block: Load, members: usize) -> Load {
+    let Load { transactions, bytes } = full_block.saturating_sub(Load::BUNDLE_LIMIT);
+    Load { transactions: transactions / members, bytes: bytes / members }
+}
+
 impl Selector {
-    /// Selection (L3): every lane first gets an equal share of the block, so a light lane never
-    /// waits behind heavy ones. What is left goes round in turns of one full bundle's load,
-    /// starting where the last full block stopped. Each lane may put its `advances` at risk (L8).
+    /// Selection (L3): every light lane first gets an equal share of the block, so it never waits behind
+    /// heavy ones. What is left goes round all lanes in turns of one full bundle's load, starting where
+    /// the last full block stopped.
     pub fn select(
         &mut self,
-        (lanes, cursors): (&[PooledLane], &[Cursor]),
-        (most, mut advances): (Load, Vec<usize>),
-        mut budget: Budget,
+        (pool, cursors): (&Pool, &[Cursor]),
+        (most, mut advances, mut budgets): (Load, Advances, Budgets),
         now_ms: u64,
     ) -> Selection {
-        let size = cursors.len();
-        let share =
-            Load { transactions: 2 * most.transactions / size, bytes: 2 * most.bytes / size };
-        let (mut turn_limit, mut turn_bundles) =
-            (share, (2 * BLOCK_BUNDLES / size).min(TURN_BUNDLES));
+        let (lanes, members) = (cursors.len(), cursors.len() / 2);
+        let share_bundles = ((BLOCK_BUNDLES - TURN_BUNDLES) / members).min(TURN_BUNDLES);
         let (mut cursors, mut bundles, mut load) = (cursors.to_vec(), Vec::new(), Load::default());
-        // The lane after the last that used the budget, and whether the budget held any lane back.
-        let (mut next_scarce, mut is_short) = (self.cut_off, false);
         for pass in 0.. {
             let before = bundles.len();
-            for index in (0..size).map(|step| (self.cut_off + step) % size) {
+            let (first, count, turn_limit, turn_bundles) = match pass {
+                0 => (0, members, light_share(most, members), share_bundles),
+                _ => (self.cut_off, lanes, Load::BUNDLE_LIMIT, TURN_BUNDLES),
+            };
+            for index in (first..first + count).map(|index| index % lanes) {
                 let mut turn = Load::default();
-                for name in lanes[index].run(cursors[index], now_ms).take(turn_bundles) {
-                    let at_risk_bytes = lanes[index].availability.at_risk_bytes(name);
+                for name in pool.lanes[index].run(cursors[index], now_ms).take(turn_bundles) {
                     turn += name.load;
-                    if !turn.fits(turn_limit) || at_risk_bytes > advances[index] {
-                        break;
-                    }
-                    if !budget.allows(&lanes[index], name) {
-                        is_short = true;
+                    if !(turn.fits(turn_limit)
+                        && advances.allow(pool, name)
+                        && budgets.allow(pool, name))
+                    {
                         break;
                     }
                     load += name.load;
@@ -127,10 +140,8 @@ impl Selector {
                         self.cut_off = index;
                         return Selection { bundles, is_full: true };
                     }
-                    advances[index] -= at_risk_bytes;
-                    if budget.take(&lanes[index], name) {
-                        next_scarce = (index + 1) % size;
-                    }
+                    advances.take(pool, name);
+                    budgets.take(pool, name);
                     cursors[index] = name.cursor.next();
                     bundles.push(*name);
                 }
@@ -138,10 +149,6 @@ impl Selector {
             if pass > 0 && bundles.len() == before {
                 break;
             }
-            (turn_limit, turn_bundles) = (Load::BUNDLE_LIMIT, TURN_BUNDLES);
-        }
-        if is_short {
-            self.cut_off = next_scarce;
         }
         Selection { bundles, is_full: false }
     }
@@ -150,25 +157,19 @@ impl Selector {
 impl PooledLane {
     /// The bundles with which a leader may continue the lane from `from`.
     fn run(&self, from: Cursor, now_ms: u64) -> impl Iterator<Item = &BundleRef> {
+        let has_advance =
+            !self.is_quiet && self.barred_until_ms <= now_ms && !self.shortage.is_paused(now_ms);
         let next = move |cursor: Cursor| {
             let optimistic = || {
-                let held = self.acknowledged.names(cursor..).next().filter(|_| !self.is_quiet);
-                let is_new =
-                    |name: &&_| self.arrived_ms(name) >= Some(now_ms.saturating_sub(OPTIMISTIC_MS));
-                held.filter(|name| cursor.admits(name.cursor) && self.barred_until_ms <= now_ms)
-                    .filter(is_new)
+                let held = self.first_held(cursor).filter(|_| has_advance);
+                let new = held.filter(|it| now_ms <= it.arrived_ms + OPTIMISTIC_MS);
+                new.map(|it| it.bundle.name()).filter(|name| cursor.admits(name.cursor))
             };
             self.availability.next(cursor).or_else(optimistic)
         };
         iter::successors(next(from), move |name| {
             next(name.cursor.next()).filter(|_| name.cursor.next() > name.cursor)
         })
-    }
-
-    /// How much of the bundles from `from` to `to` a leader may have to serve.
-    fn at_risk_bytes(&self, from: Cursor, to: Cursor) -> usize {
-        let names = self.acknowledged.names(from..to.max(from));
-        names.map(|name| self.availability.at_risk_bytes(name)).sum()
     }
 }
 

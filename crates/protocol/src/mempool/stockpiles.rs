@@ -7,15 +7,14 @@
 
 use std::collections::VecDeque;
 
-use larkspur_chain::{BlockId, BundleRef, Load};
+use larkspur_chain::{BundleRef, Lane, LaneKind, Load};
 use larkspur_proof::{MemberId, MemberSet};
-use larkspur_safety::Safety;
 
-use super::{pool::PooledLane, selection::TURN_BUNDLES};
-use crate::context::Context;
-
-/// The budget for scarce bundles while the log has hardly grown.
-const LEAST_BUDGET_BYTES: usize = 1 << 20;
+use super::{
+    pool::{Pool, PooledLane},
+    selection::TURN_BUNDLES,
+};
+use crate::{context::Context, scale::Appending};
 
 /// Some consecutive bundles of one lane.
 #[derive(Clone, Copy, Default)]
@@ -67,66 +66,64 @@ impl LastTurn {
 }
 
 /// What a leader may add to its chain of the *scarce* bundles: those that are available, but that some
-/// punctual member has not acknowledged.
-pub struct Budget {
+/// punctual member has not acknowledged. Each lane has its own budget, which no other can use up.
+pub struct Budgets {
     punctual: MemberSet,
-    /// By lane: what the uncommitted blocks have of it.
-    uncommitted: Vec<Run>,
-    left_bytes: usize,
+    /// By [`Lane::index`].
+    left_bytes: Vec<usize>,
 }
 
-impl Budget {
-    /// For a child of `parent`. The whole budget is what the log has lately grown by in half of a
-    /// deadline, so attackers that withhold their acknowledgements cannot slow honest lanes for long.
-    pub fn after(cx: &Context, safety: &Safety, lanes: &[PooledLane], parent: BlockId) -> Self {
-        let span_ms = (cx.tuning.timeout_ms * 2 / 5).max(3 * cx.round_trip_ms);
-        let left_bytes = cx.scale.recent_bytes(span_ms, cx.clock.now_ms).max(LEAST_BUDGET_BYTES);
-        let mut budget =
-            Self::new(punctual(cx, &lanes[..lanes.len() / 2]), lanes.len(), left_bytes);
-        let committed = safety.committed_state().ballot.block.height;
-        let blocks = safety.tree().ancestry(parent).take_while(|(id, _)| id.height > committed);
-        for (_, node) in Vec::from_iter(blocks).into_iter().rev() {
-            for name in &node.block().bundles {
-                budget.take(&lanes[name.lane.index(lanes.len() / 2)], name);
-            }
+impl Budgets {
+    /// A lane's budget is a turn, which the leader may owe, and what the lane has lately added to the log
+    /// in half of a deadline. So attackers that withhold their acknowledgements cannot slow it for long.
+    pub fn full(cx: &Context, pool: &Pool) -> Self {
+        let budget =
+            |it: &PooledLane| Load::BUNDLE_LIMIT.bytes + it.growth.peak(cx.clock.now_ms).bytes;
+        Self::new(punctual(cx, pool), pool.lanes.iter().map(budget).collect())
+    }
+
+    pub fn new(punctual: MemberSet, left_bytes: Vec<usize>) -> Self {
+        Self { punctual, left_bytes }
+    }
+
+    pub fn allow(&self, pool: &Pool, name: &BundleRef) -> bool {
+        self.left_bytes[name.lane.index(self.left_bytes.len() / 2)] > 0
+            || !self.is_scarce(pool, name)
+    }
+
+    /// Counts a bundle of an uncommitted block.
+    pub fn take(&mut self, pool: &Pool, name: &BundleRef) {
+        if self.is_scarce(pool, name) {
+            let index = name.lane.index(self.left_bytes.len() / 2);
+            self.left_bytes[index] = self.left_bytes[index].saturating_sub(name.load.bytes);
         }
-        budget
     }
 
-    pub fn new(punctual: MemberSet, lanes: usize, left_bytes: usize) -> Self {
-        Self { punctual, uncommitted: vec![Run::default(); lanes], left_bytes }
-    }
-
-    /// Whether a lane's next bundle may be proposed. It always may within the lane's first uncommitted
-    /// turn, as the leader may owe that.
-    pub fn allows(&self, lane: &PooledLane, name: &BundleRef) -> bool {
-        !self.uncommitted[name.lane.index(self.uncommitted.len() / 2)].is_a_turn()
-            || self.cost(lane, name) <= self.left_bytes
-    }
-
-    /// Counts a lane's next bundle as proposed, and says whether it is scarce.
-    pub fn take(&mut self, lane: &PooledLane, name: &BundleRef) -> bool {
-        let cost = self.cost(lane, name);
-        self.left_bytes = self.left_bytes.saturating_sub(cost);
-        let index = name.lane.index(self.uncommitted.len() / 2);
-        let run = &mut self.uncommitted[index];
-        *run = run.with(name.load);
-        cost > 0
-    }
-
-    fn cost(&self, lane: &PooledLane, name: &BundleRef) -> usize {
-        let tally = lane.availability.tally(name).filter(|_| lane.availability.is_available(name));
-        let is_scarce =
-            tally.is_some_and(|it| it.acknowledged.intersection(self.punctual) != self.punctual);
-        if is_scarce { name.load.bytes } else { 0 }
+    fn is_scarce(&self, pool: &Pool, name: &BundleRef) -> bool {
+        let availability = &pool[name.lane].availability;
+        let tally = availability.tally(name).filter(|_| availability.is_available(name));
+        tally.is_some_and(|it| it.acknowledged.intersection(self.punctual) != self.punctual)
     }
 }
 
-/// This member, and the working ones that had acknowledged the last sequenced bundle of all but f
-/// lanes. Byzantine lanes alone thus cannot make a member look late.
-fn punctual(cx: &Context, lanes: &[PooledLane]) -> MemberSet {
+/// Raises the budgets of the lanes that a newly sequenced block names.
+pub fn on_sequenced(cx: &Context, pool: &mut Pool, bundles: &[BundleRef], log_time_ms: u64) {
+    let span_ms = (cx.tuning.timeout_ms * 2 / 5).max(3 * cx.round_trip_ms);
+    let mut loads = vec![Load::default(); pool.lanes.len()];
+    bundles.iter().for_each(|name| loads[name.lane.index(cx.committee.size())] += name.load);
+    for (lane, load) in pool.lanes.iter_mut().zip(loads).filter(|(_, load)| load.bytes > 0) {
+        lane.growth.add(Appending { now_ms: cx.clock.now_ms, log_time_ms }, load, span_ms);
+    }
+}
+
+/// This member, and the working ones that had acknowledged the last sequenced bundles of all but f
+/// members. Byzantine lanes alone thus cannot make a member look late.
+fn punctual(cx: &Context, pool: &Pool) -> MemberSet {
     let is_punctual = |&member: &MemberId| {
-        let missed = lanes.iter().filter(|lane| lane.availability.has_missed_last(member));
+        let has_missed = |lane| pool[lane].availability.has_missed_last(member);
+        let missed =
+            |&owner: &MemberId| LaneKind::ALL.iter().any(|&it| has_missed(Lane::of(owner, it)));
+        let missed = cx.committee.ids().filter(missed);
         member == cx.me || (cx.is_working(member) && missed.count() <= cx.committee.max_faulty())
     };
     cx.committee.ids().filter(is_punctual).collect()

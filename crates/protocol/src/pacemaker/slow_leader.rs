@@ -4,7 +4,7 @@
 //! add 400 ms to every transaction for its whole term. This test is much tighter. It may therefore be
 //! wrong, and so all that it can bring about is a handover, which costs clients next to nothing.
 
-use larkspur_proof::Committee;
+use larkspur_proof::{Committee, Height};
 
 use crate::{Tuning, clock::Clock};
 
@@ -14,6 +14,9 @@ const TOLERATED_MS: u64 = 30;
 const FORGIVING_MS: u64 = 8;
 /// No step counts for more than this, as a long wait for a step is the fault of this member's machine.
 const SAMPLE_MS: u64 = 10;
+/// A leader that is held up is late once this many blocks have left out a bundle that it owes. One that
+/// waits for certificates proposes empty blocks, but not so many within a deadline (E5).
+const PASSING_BLOCKS: u64 = 3;
 
 /// What a leader is allowed beyond its block interval and its message's delay. It covers the waits
 /// for a step and for a batch of signatures (Q2, Q3), and acknowledgements that reach the leader late.
@@ -32,11 +35,15 @@ pub enum Promptness {
     UpToDate,
     /// It has left one out since `since_ms`. A prompt leader needs `allowed_ms`.
     Owing { since_ms: u64, allowed_ms: u64 },
+    /// The same, but it may be waiting for votes or certificates. Its `newest` block had room for the bundle.
+    HeldUp { since_ms: u64, allowed_ms: u64, newest: Height },
 }
 
 /// This member's judgement of one view's leader.
 pub struct SlowLeader {
     excused_ms: u64,
+    /// While the leader is held up: since when it has owed a bundle, and its newest block when that was due.
+    left_out: Option<(u64, Height)>,
     sampled_ms: u64,
     /// The lateness that is not forgiven, times [`FORGIVING_MS`].
     debt: u64,
@@ -52,6 +59,7 @@ impl SlowLeader {
         let (is_slow, is_asked, is_accused) = Default::default();
         Self {
             excused_ms: now_ms,
+            left_out: None,
             sampled_ms: now_ms,
             debt: 0,
             is_slow,
@@ -88,7 +96,14 @@ impl SlowLeader {
                 let owed_ms = since_ms.max(self.excused_ms).saturating_add(allowed_ms);
                 clock.passed(owed_ms, 0).then(|| clock.now_ms - owed_ms)
             }
-            Promptness::Excused => {
+            Promptness::HeldUp { since_ms, allowed_ms, newest }
+                if !self.is_slow()
+                    && clock.passed(since_ms, allowed_ms)
+                    && self.is_passed_over(since_ms, newest) =>
+            {
+                Some(passed_ms)
+            }
+            Promptness::Excused | Promptness::HeldUp { .. } => {
                 self.excused_ms = clock.now_ms;
                 None
             }
@@ -101,6 +116,11 @@ impl SlowLeader {
         self.debt += FORGIVING_MS * late_ms.min(passed_ms).min(SAMPLE_MS);
         self.is_slow = self.debt >= FORGIVING_MS * TOLERATED_MS;
         clock.wake_in(SAMPLE_MS);
+    }
+
+    fn is_passed_over(&mut self, since_ms: u64, newest: Height) -> bool {
+        self.left_out.take_if(|(known_ms, _)| *known_ms != since_ms);
+        newest >= self.left_out.get_or_insert((since_ms, newest)).1.plus(PASSING_BLOCKS)
     }
 
     /// As in Bracha's reliable broadcast, a member joins f+1 that ask. So if any honest member sees a
@@ -147,6 +167,18 @@ mod tests {
     #[test]
     fn a_stall_of_the_member_that_judges_is_not_held_against_the_leader() {
         assert_eq!(slow_at_ms(500, now_and_then(500, 1_000)), None);
+    }
+
+    #[test]
+    fn a_leader_that_is_held_up_is_slow_only_if_its_blocks_keep_leaving_a_bundle_out() {
+        let with_blocks_every = |every_ms: u64| {
+            slow_at_ms(1, |now_ms| Promptness::HeldUp {
+                since_ms: 0,
+                allowed_ms: 80,
+                newest: Height(now_ms / every_ms),
+            })
+        };
+        assert_eq!([10, 4_000].map(with_blocks_every), [Some(139), None]);
     }
 
     #[test]

@@ -68,22 +68,63 @@ fn a_bundle_takes_less_of_a_leaders_optimism_the_more_honest_members_must_hold_i
     }
 }
 
+#[test]
+fn a_bulk_bundle_needs_no_acknowledgement_to_use_the_advance_but_leaves_a_quarter_of_it() {
+    // Beyond f+1+f/3 acknowledgements, it counts for no less.
+    for (acknowledged, parts) in [(0, 1), (11, 1), (12, 2), (14, 4), (20, 4)] {
+        let mut scene = Scene::new();
+        let name = scene.arrive(Lane::bulk(LANE), (1, 0), 60);
+        scene.say(acknowledged, Word::Acknowledgement, name);
+        let needed_bytes = name.load.bytes / parts * 4 / 3;
+        let proposed = [needed_bytes - 4, needed_bytes].map(|bytes| scene.proposed(bytes));
+        assert_eq!(proposed, [vec![], vec![name]], "{acknowledged}");
+    }
+}
+
+#[test]
+fn a_members_two_lanes_share_its_advance_and_the_light_one_goes_first() {
+    let mut scene = Scene::new();
+    let [bulk, light] =
+        [Lane::bulk(LANE), Lane::light(LANE)].map(|it| scene.arrive(it, (1, 0), 10));
+    scene.acknowledge(u64::MAX);
+    assert_eq!(scene.proposed(2 * light.load.bytes), [light]);
+    assert_eq!(scene.proposed(3 * light.load.bytes), [light, bulk]);
+}
+
+/// Every light lane has more than its share waiting, in small bundles.
+#[test]
+fn each_full_block_has_a_share_of_every_light_lane_and_bulk_lanes_still_get_turns() {
+    let (mut scene, mut cursors) = (Scene::new(), START);
+    for lane in Lane::all(SIZE) {
+        let (bundles, count) = if lane.is_bulk() { (1, 1_024) } else { (500, 64) };
+        for sequence in 0..bundles {
+            let name = scene.arrive(lane, (1, sequence), count);
+            scene.say(21, Word::Acknowledgement, name);
+        }
+    }
+    for _ in 0..2 * SIZE {
+        let names = scene.proposed_after(&cursors, 0);
+        let light = names.iter().filter(|it| !it.lane.is_bulk()).map(|it| it.lane.member());
+        assert_eq!(MemberSet::from_iter(light).len(), SIZE);
+        names.iter().for_each(|it| cursors[it.lane.index(SIZE)] = it.cursor.next());
+    }
+    assert_eq!(cursors[SIZE..], [Cursor { incarnation: 1, sequence: 1 }; SIZE]);
+}
+
 /// Three lanes have three full bundles each. Members 21 and on have acknowledged only those of the last lane.
 #[test]
-fn beyond_a_turn_of_each_lane_scarce_bundles_share_one_budget() {
-    let mut scene = Scene::new();
+fn each_lane_has_its_own_budget_for_scarce_bundles_and_the_others_need_none() {
+    let (mut scene, mut bytes) = (Scene::new(), 0);
     for (lane, sequence) in (0..3).flat_map(|lane| (0..3).map(move |nth| (lane, nth))) {
         let name = scene.arrive(MemberId(lane), (1, sequence), Load::BUNDLE_LIMIT.transactions);
         scene.say(if lane == 2 { 22 } else { 21 }, Word::Acknowledgement, name);
-        scene.budget_bytes = 3 * name.load.bytes;
+        bytes = name.load.bytes;
     }
     scene.punctual = MemberSet((1 << 22) - 1);
-    let counts = |scene: &mut Scene| {
+    for (budget_bytes, expected) in [(0, [0, 0, 3]), (1, [1, 1, 3]), (2 * bytes, [2, 2, 3])] {
+        scene.budget_bytes = budget_bytes;
         let proposed = scene.proposed(0);
-        [0, 1, 2].map(|lane| proposed.iter().filter(|it| it.lane.0 == lane).count())
-    };
-    assert_eq!(counts(&mut scene), [2, 1, 3]);
-    assert_eq!(counts(&mut scene), [1, 2, 3], "the lanes take turns");
-    scene.budget_bytes = 0;
-    assert_eq!(counts(&mut scene), [1, 1, 3]);
+        let counts = [0, 1, 2].map(|lane| proposed.iter().filter(|it| it.lane.0 == lane).count());
+        assert_eq!(counts, expected);
+    }
 }
