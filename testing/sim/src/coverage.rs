@@ -39,6 +39,12 @@ listed! {
         FetchedBlock,
         /// A missing bundle was fetched.
         FetchedBundle,
+        /// A bulk bundle was fetched.
+        FetchedBulkBundle,
+        /// A member sent transactions in its bulk lane, after others in its light one.
+        MovedToBulk,
+        /// The other way round.
+        ReturnedToLight,
         /// A bundle was reported overdue.
         OverdueBundle,
         /// A round came from a peer.

@@ -230,7 +230,9 @@ impl Experiment {
         let ever_confirmed = all.clone().filter_map(confirmed_ms).count().max(1) as f64;
         let confirmed = all.filter_map(confirmed_ms).filter(|at_ms| measured.contains(at_ms));
         let views = outcome.views.iter().filter(|(_, it)| measured.contains(&it.at_ms));
+        let [light, bulk] = outcome.work.proposed;
         Figures {
+            bulk_percent: (100 * bulk).div_ceil((light + bulk).max(1)),
             clients: sent_in(measured.clone()),
             worst: periods.fold(Latency::default(), Latency::worse),
             flood: (self.flood > 0).then(|| Latency::of(outcome.flood_answers.iter())),
@@ -326,6 +328,8 @@ pub struct Figures {
     pub flood: Option<Latency>,
     /// Of both together, in ordinary transactions.
     pub confirmed_per_second: u64,
+    /// The share of all proposed transactions that was in bulk lanes, rounded up. The rest was light.
+    pub bulk_percent: u64,
     /// The views that began, how far into the measurement, and whether after a TC.
     pub views: Vec<(View, u64, bool)>,
     /// How many healthy leaders lost their views by a TC.
@@ -347,6 +351,7 @@ impl fmt::Display for Figures {
         }
         let Self { checked, group, served, .. } = self;
         write!(f, " | checked {checked:.1} times in groups of {group}, served {served:.2} times")?;
+        write!(f, " | {}% light, {}% bulk", 100 - self.bulk_percent, self.bulk_percent)?;
         write!(f, " | {confirmed_per_second} a second | {deposed} deposed | views")?;
         views.iter().try_for_each(|(view, at_ms, is_after_tc)| {
             write!(f, " {view}@{at_ms}{}", if *is_after_tc { "(TC)" } else { "" })

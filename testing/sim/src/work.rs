@@ -22,6 +22,8 @@ pub struct Work {
     pub signatures: u64,
     /// The transactions in bundles that were served on request.
     pub served: u64,
+    /// The transactions that blocks named in light lanes, and in bulk ones.
+    pub proposed: [u64; 2],
 }
 
 impl Work {
@@ -33,6 +35,12 @@ impl Work {
                     let peers = among(linked, *to);
                     written[usize::from(message.is_bulk())].0 |= peers.0;
                     self.messages += peers.len() as u64;
+                    if let Message::Proposal(block, _) = message {
+                        for name in &block.bundles {
+                            self.proposed[name.lane.kind() as usize] +=
+                                name.load.transactions as u64;
+                        }
+                    }
                     if let Message::FetchedBundle(_, bundle) = message {
                         self.served += bundle.load().transactions as u64;
                     }

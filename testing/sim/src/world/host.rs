@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use larkspur_proof::{Committees, Height, MemberId, Round};
 use larkspur_protocol::{
-    Departure, Event, Halt, Kept, Message, Now, OldLane, PendingSync, ProcessNonce, Recovered,
-    Replica, Setup, Standby, Status,
+    BundleRef, Departure, Event, Halt, Kept, Lane, Message, Now, OldLane, PendingSync,
+    ProcessNonce, Recovered, Replica, Setup, Standby, Status,
 };
 
 use super::entry::Entry;
@@ -111,7 +111,9 @@ pub struct Process {
     pub accepted_ms: u64,
     /// How long its log was when its lane last held a transaction.
     pub lane_height: Height,
-    incarnations: BTreeSet<u64>,
+    incarnations: BTreeSet<(Lane, u64)>,
+    /// The lane in which it last sent transactions.
+    last_lane: Option<Lane>,
 }
 
 impl Process {
@@ -280,6 +282,7 @@ impl Host {
             accepted_ms: 0,
             lane_height: Height(0),
             incarnations: BTreeSet::new(),
+            last_lane: None,
         });
         Ok(())
     }
@@ -303,16 +306,30 @@ impl Host {
                 }
             }
             Message::Bundle(bundle) => {
-                let is_new = process.incarnations.insert(bundle.name().cursor.incarnation);
+                let BundleRef { lane, cursor, load, .. } = *bundle.name();
+                let is_new = process.incarnations.insert((lane, cursor.incarnation));
                 // A probe (T10) opens an incarnation too, but is empty.
-                let resends = is_new && bundle.load().transactions > 0;
-                coverage.note_if(resends && process.incarnations.len() > 1, Path::LaneReopened);
+                let resends = is_new && load.transactions > 0;
+                let opened = process.incarnations.iter().filter(|it| it.0 == lane).count();
+                coverage.note_if(resends && opened > 1, Path::LaneReopened);
+                if load.transactions > 0
+                    && process.last_lane.replace(lane).is_some_and(|it| it != lane)
+                {
+                    coverage.note(if lane.is_bulk() {
+                        Path::MovedToBulk
+                    } else {
+                        Path::ReturnedToLight
+                    });
+                }
             }
             Message::Blocks(..) => coverage.note(Path::FetchedBlock),
             Message::Acknowledgements(it) => {
                 coverage.note_if(!it.overdue.is_empty(), Path::OverdueBundle)
             }
-            Message::FetchedBundle(..) => coverage.note(Path::FetchedBundle),
+            Message::FetchedBundle(_, bundle) => {
+                coverage.note(Path::FetchedBundle);
+                coverage.note_if(bundle.name().lane.is_bulk(), Path::FetchedBulkBundle);
+            }
             Message::FetchedInbox(_) => coverage.note(Path::FetchedRound),
             Message::Batch(_) => coverage.note(Path::ServedBatch),
             _ => {}
