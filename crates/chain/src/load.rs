@@ -33,6 +33,19 @@ impl Load {
         Self { transactions: 480_000 / committee.quorum(), bytes: (192 << 20) / committee.quorum() }
     }
 
+    /// So many parts of it, by each number.
+    #[must_use]
+    pub fn scaled(self, parts: u64, of: u64) -> Self {
+        let scale = |amount: usize| (amount as u64 * parts / of) as usize;
+        Self { transactions: scale(self.transactions), bytes: scale(self.bytes) }
+    }
+
+    /// As much of it as fits `limit`, by each number.
+    #[must_use]
+    pub fn within(self, limit: Self) -> Self {
+        self.saturating_sub(self.saturating_sub(limit))
+    }
+
     /// What is left after `other`, by each number.
     #[must_use]
     pub fn saturating_sub(self, other: Self) -> Self {

@@ -56,7 +56,7 @@ async fn run(name: &str, mut rig: Rig, rate: usize, forge_every: usize) {
     while !(main.is_finished() && probe.is_finished()) {
         blocks.tick().await;
         let taken: Vec<_> =
-            std::iter::from_fn(|| rig.submissions.try_recv().ok()).flatten().collect();
+            std::iter::from_fn(|| rig.submissions.try_recv().ok()).flat_map(|it| it.1).collect();
         rig.certify(&taken);
     }
     let (seconds, cpu) = (began.elapsed().as_secs_f64(), gateway_cpu() - cpu_before);

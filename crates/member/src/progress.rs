@@ -5,7 +5,7 @@
 
 use std::time::{Duration, Instant};
 
-use larkspur_protocol::{Action, Event, JobKind, Message, Status, SyncKind};
+use larkspur_protocol::{Action, Event, JobKind, LaneKind, Message, Status, SyncKind};
 use tracing::{Level, debug, enabled};
 
 const PERIOD: Duration = Duration::from_millis(250);
@@ -67,7 +67,9 @@ impl Progress {
     pub fn note_event(&mut self, event: &Event, now: Instant) {
         let period = &mut self.period;
         match event {
-            Event::Submit(transactions) => period.submitted += transactions.len(),
+            Event::Submit(transactions) | Event::SubmitBulk(transactions) => {
+                period.submitted += transactions.len()
+            }
             Event::Message(_, Message::Bundle(it)) => period.received += it.load().transactions,
             Event::Message(_, Message::FetchedBundle(_, it)) => {
                 period.fetched += it.load().transactions;
@@ -114,9 +116,9 @@ impl Progress {
             in_batches = period.in_batches,
             certified = period.certified,
             lane = status.lane.transactions,
-            lane_share = status.lane_share,
-            window = status.window,
-            queue_ms = status.queue_ms,
+            bulk = status.credit.held[LaneKind::Bulk as usize].transactions,
+            bulk_credit = status.bulk_credit.transactions,
+            light_room = status.credit.light_room.transactions,
             own_queues_ms = ?status.own_queues_ms,
             block_ms = status.block_ms,
             deadline_ms = status.deadline_ms,

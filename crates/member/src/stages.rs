@@ -109,7 +109,9 @@ impl Stages {
     /// For each event that goes into the replica.
     pub(crate) fn note_event(&self, me: MemberId, event: &Event, now: Instant) {
         match event {
-            Event::Submit(transactions) => self.state.lock().submitted(transactions, now),
+            Event::Submit(transactions) | Event::SubmitBulk(transactions) => {
+                self.state.lock().submitted(transactions, now)
+            }
             Event::Message(_, Message::Proposal(block, ..)) => {
                 self.state.lock().proposed(me, block, now)
             }

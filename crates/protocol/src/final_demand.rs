@@ -25,10 +25,9 @@ impl FinalDemand {
         self.until_ms = now_ms + BELIEVED_MS;
     }
 
-    /// A batch takes room in the congestion window until it has its final certificate (L6). So once
-    /// that window may be what limits the load, every client waits for them.
-    pub fn on_sequenced(&mut self, block: Load, is_window_busy: bool, now_ms: u64) {
-        if is_window_busy || block.bytes >= LARGE_BLOCK_BYTES {
+    /// Only so many blocks may lack a final certificate (E2), so under a high load every client waits for them.
+    pub fn on_sequenced(&mut self, block: Load, now_ms: u64) {
+        if block.bytes >= LARGE_BLOCK_BYTES {
             self.note(now_ms);
         }
     }

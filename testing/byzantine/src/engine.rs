@@ -135,7 +135,7 @@ impl Engine for ByzantineEngine {
         // The attack begins with the load. An empty bundle only tells of a start (R12).
         let is_load = match &event {
             Event::Message(_, Message::Bundle(bundle)) => !bundle.transactions().is_empty(),
-            event => matches!(event, Event::Submit(_)),
+            event => matches!(event, Event::Submit(_) | Event::SubmitBulk(_)),
         };
         if is_load {
             self.tick_ms.get_or_insert(now.steady_ms);
@@ -144,10 +144,11 @@ impl Engine for ByzantineEngine {
             flooder.on_event(&event);
         }
         match (&event, self.client_attack) {
-            (Event::Submit(transactions), Some(ClientAttack::RefuseClients)) => {
-                self.refuse(transactions)
-            }
-            (Event::Submit(_), Some(ClientAttack::IgnoreClients)) => {}
+            (
+                Event::Submit(transactions) | Event::SubmitBulk(transactions),
+                Some(ClientAttack::RefuseClients),
+            ) => self.refuse(transactions),
+            (Event::Submit(_) | Event::SubmitBulk(_), Some(ClientAttack::IgnoreClients)) => {}
             _ => {
                 if self.tick_ms.is_none() || self.attacker.on_event(&mut event, now.unix_ms) {
                     self.replica.handle(event, now);

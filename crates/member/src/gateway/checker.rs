@@ -12,7 +12,7 @@ use larkspur_api::Code;
 use larkspur_logserver::Host;
 use larkspur_proof::Transaction;
 use larkspur_protocol::{
-    Load,
+    LaneKind, Load,
     admission::{self, TURN_TRANSACTIONS},
     batch_check,
 };
@@ -38,7 +38,7 @@ const TURN_GAPS: RangeInclusive<Duration> = Duration::from_millis(2)..=Duration:
 /// block, so a backlog that is cut to this length still uses all of it.
 const BACKLOG_WAIT: Duration = Duration::from_millis(50);
 
-type Replica = mpsc::Sender<Vec<Transaction>>;
+type Replica = mpsc::Sender<(LaneKind, Vec<Transaction>)>;
 type Slice = admission::Slice<Submission>;
 
 /// One checker, which runs until the intake is closed. It keeps its thread while its turns are full.
@@ -126,19 +126,22 @@ fn all_signed<'a>(submissions: impl IntoIterator<Item = &'a Submission>) -> bool
 }
 
 /// Gives the replica whatever has no position yet and may get one, and sees to the rest.
-fn hand_over(shared: &Arc<Shared>, replica: &Replica, slices: Vec<&mut Slice>) {
-    let place = reserve(shared, replica);
-    let refusing = place.as_ref().err().copied();
-    let mut fresh = Vec::new();
-    for slice in slices {
-        let its = look_up(shared, mem::take(&mut slice.items), refusing);
-        slice.handed_over += its.iter().map(Load::of).sum();
-        fresh.extend(its);
-    }
-    if let Ok(place) = place
-        && !fresh.is_empty()
-    {
-        place.send(fresh);
+fn hand_over(shared: &Arc<Shared>, replica: &Replica, mut slices: Vec<&mut Slice>) {
+    slices.sort_by_key(|slice| slice.lane as usize);
+    for slices in slices.chunk_by_mut(|a, b| a.lane == b.lane) {
+        let (place, lane) = (reserve(shared, replica), slices[0].lane);
+        let refusing = place.as_ref().err().copied();
+        let mut fresh = Vec::new();
+        for slice in slices {
+            let its = look_up(shared, mem::take(&mut slice.items), refusing);
+            slice.handed_over += its.iter().map(Load::of).sum();
+            fresh.extend(its);
+        }
+        if let Ok(place) = place
+            && !fresh.is_empty()
+        {
+            place.send((lane, fresh));
+        }
     }
 }
 
@@ -169,7 +172,7 @@ fn look_up(
 fn reserve<'a>(
     shared: &Shared,
     replica: &'a Replica,
-) -> Result<mpsc::Permit<'a, Vec<Transaction>>, Code> {
+) -> Result<mpsc::Permit<'a, (LaneKind, Vec<Transaction>)>, Code> {
     shared.turning_away().map_or(Ok(()), Err)?;
     replica.try_reserve().map_err(|error| match error {
         TrySendError::Full(()) => Code::Overloaded,

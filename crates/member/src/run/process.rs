@@ -157,7 +157,7 @@ impl Member<'_> {
         ));
         side.spawn(epochs.clone().keep_up(ledger_url, self.quiet(), status.subscribe()));
         let writer = Arc::new(Mutex::new(writer));
-        let submissions = Submissions { queue, received: Load::default() };
+        let submissions = Submissions { queue, received: Default::default() };
         let process = Process {
             member: self,
             standby_answer: StandbyAnswer::default(),

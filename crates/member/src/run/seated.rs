@@ -4,7 +4,7 @@ use std::{sync::Arc, thread, time::Duration};
 
 use larkspur_api::uptime::Uptime;
 use larkspur_proof::{Committee, Committees, MemberId};
-use larkspur_protocol::{Departure, Event, Kept, Load, Recovered, Setup, Verifier};
+use larkspur_protocol::{Departure, Event, Kept, Recovered, Setup, Verifier};
 use tokio::{
     runtime,
     sync::mpsc,
@@ -92,7 +92,6 @@ impl Process<'_> {
             clocks,
             inputs,
             submissions,
-            lane_limit: Load::lane_limit(committee),
             links,
             gates: Default::default(),
             stuck: Default::default(),

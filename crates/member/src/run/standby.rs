@@ -58,7 +58,7 @@ impl Process<'_> {
         let refusing = Some(refusal(self.is_log_recent(&feeds)));
         self.status
             .send_modify(|it| (it.refusing, it.must_recover) = (refusing, standby.is_recovering()));
-        self.gateway.grant(Credit::UNLIMITED);
+        self.gateway.grant(submissions.received, Credit::UNLIMITED);
         // These may have been sequenced, which only `no_seat` tells their clients.
         lane.iter().for_each(|lane| self.refuse(lane.transactions(), code));
 
@@ -83,7 +83,7 @@ impl Process<'_> {
         let is_level = standby.newest().is_some_and(|newest| feeds.is_recent(newest));
         if is_level && self.plans.keys.lock().seat_in(self.epochs.known().newest()).is_some() {
             // Nothing more goes to the lane than its replica will allow.
-            self.gateway.grant_none(submissions.received);
+            self.gateway.withhold_credit();
             self.hold_clients();
         }
         Ok(Some(Handover { recovered: standby.leave(), submissions, lane: None, is_level }))
@@ -187,8 +187,8 @@ impl Process<'_> {
 
     /// Refuses what was on its way to the replica when the member lost its seat.
     async fn turn_away(&self, submissions: &mut Submissions, code: Code) {
-        while let Some(transactions) = submissions.queue.recv().await {
-            transactions.iter().for_each(|it| submissions.received += Load::of(it));
+        while let Some((lane, transactions)) = submissions.queue.recv().await {
+            submissions.received[lane as usize] += transactions.iter().map(Load::of).sum();
             self.refuse(transactions.iter(), code);
         }
     }

@@ -8,10 +8,6 @@ use larkspur_api::{
     v1,
 };
 use larkspur_proof::Transaction;
-use larkspur_protocol::{
-    Load,
-    admission::{Credit, cost},
-};
 
 use crate::rig::{Rig, Stream, at, until};
 
@@ -111,7 +107,7 @@ async fn a_tokens_rate_and_the_anonymous_allowance_are_enforced_apart() {
 #[tokio::test]
 async fn the_lanes_credit_is_shared_by_the_weights_in_tokens() {
     let mut rig = rig(None);
-    rig.gateway.grant(Credit { cost: 0, ..Credit::UNLIMITED });
+    rig.allow(0);
     let weighty = Claims { weight: NonZero::new(3).unwrap(), ..Claims::new("acme", LIFETIME) };
     let (mut named, mut anonymous) =
         (stream(&rig, &token(&rig, &weighty)).await, rig.stream().await);
@@ -124,7 +120,7 @@ async fn the_lanes_credit_is_shared_by_the_weights_in_tokens() {
         stream.read(1).await;
     }
     assert!(rig.submissions.is_empty());
-    rig.gateway.grant(Credit { cost: 800 * cost(Load::of(&sent[0][0])), ..Credit::UNLIMITED });
+    rig.allow(800);
     let taken = rig.take(800).await;
     let is_named = |transaction: &&Transaction| sent[0].contains(transaction);
     assert_eq!(taken.len(), 800);

@@ -22,7 +22,8 @@ use larkspur_proof::{
     fixtures::{Fixture, Log},
 };
 use larkspur_protocol::{
-    BareEntries, EarlyBatch, IdIndex, Record, Source, UncertifiedBatch, Write,
+    BareEntries, EarlyBatch, IdIndex, LaneKind, Load, Record, Source, UncertifiedBatch, Write,
+    admission::Credit,
 };
 use larkspur_store::{Options, Store};
 use tokio::sync::{mpsc, watch};
@@ -60,7 +61,7 @@ pub struct Rig {
     pub fixture: Fixture,
     pub committees: watch::Sender<std::sync::Arc<larkspur_proof::Committees>>,
     pub status: watch::Sender<Status>,
-    pub submissions: mpsc::Receiver<Vec<Transaction>>,
+    pub submissions: mpsc::Receiver<(LaneKind, Vec<Transaction>)>,
     pub log_time_ms: u64,
     pub log: Log,
     pub store: Store,
@@ -133,11 +134,17 @@ impl Rig {
         self.status.send_modify(|status| status.fresh_until = Some(Uptime::now()));
     }
 
+    /// Lets the replica be handed so many transactions since the start, all in its light lane.
+    pub fn allow(&self, transactions: usize) {
+        let most = [Load { transactions, ..Credit::ANY }, Load::default()];
+        self.gateway.grant(Default::default(), Credit { most, ..Credit::UNLIMITED });
+    }
+
     /// Waits until the replica has been handed at least `count` transactions.
     pub async fn take(&mut self, count: usize) -> Vec<Transaction> {
         let mut taken = Vec::new();
         while taken.len() < count {
-            taken.extend(soon(self.submissions.recv()).await.unwrap());
+            taken.extend(soon(self.submissions.recv()).await.unwrap().1);
         }
         taken
     }

@@ -35,10 +35,10 @@ async fn each_stream_keeps_its_order_among_several_checkers() {
 async fn a_backlog_of_many_turns_reaches_the_lane_in_order_through_several_checkers() {
     let mut rig = Rig::with(4, |config| config.limits.checker_threads = NonZero::new(3));
     let (mut stream, sent) = (rig.stream().await, rig.transactions(8_000));
-    rig.gateway.grant(Credit { cost: 0, ..Credit::UNLIMITED });
+    rig.allow(0);
     stream.send(&sent).await;
     until(async || rig.in_flight().await == 8_000).await;
-    rig.gateway.grant(Credit::UNLIMITED);
+    rig.allow(Credit::ANY.transactions);
     assert_eq!(rig.take(8_000).await, sent);
 }
 
@@ -260,8 +260,7 @@ async fn a_lane_without_credit_does_not_hold_up_the_answers_of_a_member_that_tak
     let mut rig = Rig::new();
     let (old, mut stream) = (rig.transactions(1), rig.stream().await);
     rig.certify(&old);
-    let no_credit = Credit { cost: 0, ..Credit::UNLIMITED };
-    rig.gateway.grant(no_credit);
+    rig.allow(0);
     stream.send(&rig.transactions(1)).await;
     until(async || rig.in_flight().await == 1).await;
     rig.refuse(Some(Code::Stalled));
@@ -269,7 +268,7 @@ async fn a_lane_without_credit_does_not_hold_up_the_answers_of_a_member_that_tak
     stream.read(2).await;
     assert!(!stream.answered.contains_key(&0), "what came before the stall waits it out");
     rig.refuse(Some(Code::DiskFull));
-    rig.gateway.grant(no_credit);
+    rig.allow(0);
     assert_eq!(stream.outcomes().await, [Err(Code::DiskFull), Ok(at(0, 0)), Err(Code::Stalled)]);
 }
 
@@ -282,7 +281,7 @@ async fn repeats_and_expired_transactions_do_not_wait_for_the_lanes_credit() {
     let live = rig.transactions(2);
     rig.certify(&live[1..]);
     rig.pass_ms(1).await;
-    rig.gateway.grant(Credit { cost: 0, room: Default::default() });
+    rig.allow(0);
     // More than a light client may overdraw.
     let (waiting, mut stream) = (rig.transactions(300), rig.stream().await);
     stream.send(&[waiting, live, expired].concat()).await;
@@ -295,7 +294,7 @@ async fn repeats_and_expired_transactions_do_not_wait_for_the_lanes_credit() {
 #[tokio::test]
 async fn what_a_cancelled_stream_had_queued_does_not_hold_up_the_next_on_its_connection() {
     let mut rig = Rig::new();
-    rig.gateway.grant(Credit { cost: 0, ..Credit::UNLIMITED });
+    rig.allow(0);
     let (client, kept) = (rig.client(), rig.transactions(10));
     let mut cancelled = Stream::open(client.clone(), &rig.fixture).await;
     let mut next = Stream::open(client, &rig.fixture).await;
@@ -304,7 +303,7 @@ async fn what_a_cancelled_stream_had_queued_does_not_hold_up_the_next_on_its_con
     until(async || rig.in_flight().await == 110).await;
     drop(cancelled);
     until(async || rig.in_flight().await == 10).await;
-    rig.gateway.grant(Credit::UNLIMITED);
+    rig.allow(Credit::ANY.transactions);
     assert_eq!(rig.take(10).await, kept);
 }
 
@@ -362,7 +361,7 @@ async fn a_repeat_behind_a_full_backlog_gets_its_position() {
     let confirmed = rig.transactions(1);
     rig.certify(&confirmed);
     rig.pass_ms(1).await;
-    rig.gateway.grant(Credit { cost: 0, room: Default::default() });
+    rig.allow(0);
     let (waiting, mut stream) = (rig.transactions(9_999), rig.stream().await);
     stream.send(&[waiting, confirmed].concat()).await;
     while stream.answered.range(9_998..).count() < 2 {

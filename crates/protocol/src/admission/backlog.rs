@@ -24,8 +24,6 @@ pub struct Backlog {
     standing_periods: u8,
     /// How far it would have grown from its lowest point since the grace, had nothing been refused.
     growth: u64,
-    /// It has been shed, and every period since then has had refusals.
-    was_shed: bool,
 }
 
 /// What has happened since the last review.
@@ -40,11 +38,7 @@ struct Period {
 impl Backlog {
     /// The most that the client may queue, if it is overloading the member.
     pub fn limit(&self) -> Option<u64> {
-        (self.was_shed || self.growth > self.tolerance()).then_some(self.usually_served)
-    }
-
-    pub fn waiting(&self) -> u64 {
-        self.waiting
+        (self.growth > self.tolerance()).then_some(self.usually_served)
     }
 
     fn tolerance(&self) -> u64 {
@@ -81,10 +75,6 @@ impl Backlog {
         self.growth = self.most_growth();
     }
 
-    pub fn note_shed(&mut self) {
-        (self.was_shed, self.period.has_refused) = (true, true);
-    }
-
     /// Growth is remembered only a little beyond the tolerance, so that relief comes soon.
     fn most_growth(&self) -> u64 {
         self.tolerance() + self.usually_served + 1
@@ -94,7 +84,6 @@ impl Backlog {
     pub fn review(&mut self) {
         let Period { offered, served, was_empty, has_refused } = std::mem::take(&mut self.period);
         self.usually_served = self.usually_served.midpoint(served);
-        self.was_shed &= has_refused;
         let has_stood = has_refused || !(was_empty || self.waiting == 0);
         self.standing_periods = if has_stood { self.standing_periods.saturating_add(1) } else { 0 };
         self.growth = match self.standing_periods > GRACE_PERIODS {

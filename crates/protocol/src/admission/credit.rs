@@ -1,4 +1,4 @@
-//! The lane's credit: how much more admission may hand to it.
+//! The lanes' credit: how much admission may hand to each.
 
 use crate::Load;
 
@@ -11,42 +11,33 @@ pub const fn cost(load: Load) -> u64 {
     (load.bytes + COST_OF_A_SIGNATURE * load.transactions) as u64
 }
 
-/// Limits on all that has been handed to the lane since the member started. They are cumulative, as
-/// in QUIC's flow control, so they stay right while transactions and grants cross between threads.
+/// What a replica tells admission of its two lanes (L6). Each array is by [`crate::LaneKind`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Credit {
-    /// Beyond this and [`Self::OVERDRAFT`], the lane would have no memory for a transaction.
-    pub room: Load,
-    /// Nothing more is handed over once this much [`cost`] has been.
-    pub cost: u64,
+    /// The log has passed all that the lane was given, except at most this much of the newest.
+    pub held: [Load; 2],
+    /// The most that the lane may hold, with what is on its way to it.
+    pub most: [Load; 2],
+    /// When the flows in the light lane want more than this, the heaviest move to the bulk lane.
+    pub light_room: Load,
 }
 
 impl Credit {
-    /// Holds nothing back.
-    pub const UNLIMITED: Self = {
-        let most = usize::MAX / 2;
-        Self { room: Load { transactions: most, bytes: most }, cost: u64::MAX / 2 }
+    /// More than any lane holds.
+    pub const ANY: Load = Load { transactions: usize::MAX / 4, bytes: usize::MAX / 4 };
+    /// Holds nothing back, and does not say what the log has passed.
+    pub const UNLIMITED: Self =
+        Self { held: [Self::ANY; 2], most: [Self::ANY; 2], light_room: Self::ANY };
+    /// Holds everything back.
+    pub const NONE: Self = Self {
+        most: [Load { transactions: 0, bytes: 0 }; 2],
+        light_room: crate::limits::LIGHT_ROOM,
+        ..Self::UNLIMITED
     };
 
-    /// How far clients that use less than their share may exceed the credit. Credit comes in
-    /// steps, one for each block, and without this they would wait for the next step.
-    pub const OVERDRAFT: Load = Load { transactions: 256, bytes: 128 << 10 };
-
-    /// The credit of a lane that has been given `received` in all, and of that still holds `held`.
-    /// It has memory for `limit`, and may hold a cost of `share`.
-    pub fn of_lane(received: Load, held: Load, limit: Load, share: u64) -> Self {
-        let mut departed = received;
-        // A lane that a Byzantine member fills for itself holds more than it was given.
-        departed.transactions -= held.transactions.min(received.transactions);
-        departed.bytes -= held.bytes.min(received.bytes);
-        let mut room = departed + limit;
-        room -= Self::OVERDRAFT;
-        Self { room, cost: cost(departed) + share }
-    }
-
-    pub(super) fn allows(self, handed_over: Load, next: Load, may_overdraw: bool) -> bool {
-        let overdraft = if may_overdraw { Self::OVERDRAFT } else { Load::default() };
-        (handed_over + next).fits(self.room + overdraft)
-            && cost(handed_over) < self.cost + cost(overdraft)
+    /// The same without its limits, for a member that refuses all that it is given.
+    #[must_use]
+    pub fn without_limits(self) -> Self {
+        Self { held: self.held, ..Self::UNLIMITED }
     }
 }

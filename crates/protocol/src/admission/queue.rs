@@ -1,13 +1,15 @@
 //! One connection's queue.
 
-use std::{collections::VecDeque, ops::Range};
+use std::{collections::VecDeque, num::NonZero, ops::Range};
 
-use super::{TURN_TRANSACTIONS, credit::cost};
+use super::TURN_TRANSACTIONS;
 use crate::Load;
 
 pub struct Queue<T> {
-    waiting: VecDeque<(T, Load)>,
-    waiting_cost: u64,
+    /// Each item has its size, and the time of service at which it came.
+    waiting: VecDeque<(T, usize, u64)>,
+    waiting_load: Load,
+    pub weight: NonZero<u16>,
     /// The numbers of its turns that have begun and not ended.
     pub turns: Range<u64>,
     /// Whether its last turn was a suspect's. Such a turn is slow, and others would wait for it.
@@ -22,7 +24,8 @@ impl<T> Queue<T> {
         let waiting = VecDeque::new();
         Self {
             waiting,
-            waiting_cost: 0,
+            waiting_load: Load::default(),
+            weight: NonZero::<u16>::MIN,
             turns: 0..0,
             was_suspect: false,
             suspect_until_ms: 0,
@@ -38,22 +41,22 @@ impl<T> Queue<T> {
         }
     }
 
-    pub fn waiting_cost(&self) -> u64 {
-        self.waiting_cost
+    pub fn waiting_load(&self) -> Load {
+        self.waiting_load
     }
 
-    pub fn push(&mut self, item: T, load: Load) {
-        self.waiting_cost += cost(load);
-        self.waiting.push_back((item, load));
+    pub fn push(&mut self, item: T, bytes: usize, service_ms: u64) {
+        self.waiting_load += Load { transactions: 1, bytes };
+        self.waiting.push_back((item, bytes, service_ms));
     }
 
     pub fn front(&self) -> Option<Load> {
-        self.waiting.front().map(|&(_, load)| load)
+        self.waiting.front().map(|&(_, bytes, _)| Load { transactions: 1, bytes })
     }
 
     pub fn pop(&mut self) -> Option<T> {
-        let (item, load) = self.waiting.pop_front()?;
-        self.waiting_cost -= cost(load);
+        self.waiting_load -= self.front()?;
+        let (item, ..) = self.waiting.pop_front()?;
         // The memory that a burst took is given back as it drains.
         if self.waiting.capacity() > 4 * self.waiting.len().max(256) {
             self.waiting.shrink_to(2 * self.waiting.len());
@@ -61,16 +64,18 @@ impl<T> Queue<T> {
         Some(item)
     }
 
-    pub fn pop_if(&mut self, holds: impl Fn(&T) -> bool) -> Option<T> {
-        if holds(&self.waiting.front()?.0) { self.pop() } else { None }
+    /// `holds` gets the first item, and the time of service at which it came.
+    pub fn pop_if(&mut self, holds: impl Fn(&T, u64) -> bool) -> Option<T> {
+        let (item, _, service_ms) = self.waiting.front()?;
+        if holds(item, *service_ms) { self.pop() } else { None }
     }
 
     /// Takes out the items that are `unwanted`.
     pub fn withdraw(&mut self, unwanted: impl Fn(&T) -> bool) -> Vec<T> {
         let mut withdrawn = Vec::new();
-        self.waiting_cost = 0;
-        for (item, load) in std::mem::take(&mut self.waiting) {
-            if unwanted(&item) { withdrawn.push(item) } else { self.push(item, load) }
+        self.waiting_load = Load::default();
+        for (item, bytes, service_ms) in std::mem::take(&mut self.waiting) {
+            if unwanted(&item) { withdrawn.push(item) } else { self.push(item, bytes, service_ms) }
         }
         withdrawn
     }

@@ -76,28 +76,20 @@ impl Node {
         client.ready_with(address) * in_address.unwrap_or(1)
     }
 
-    /// For each client that is ready, how much is served in all for each unit that it is served.
-    pub fn slowdowns(&self) -> BTreeMap<u128, u64> {
-        let weights = || self.ready.iter().map(|(_, key)| (*key, self.children[key].weight));
-        let all: u128 = weights().map(|(_, weight)| weight).sum();
-        weights().map(|(client, weight)| (client, (all / weight) as u64)).collect()
-    }
-
     fn ready_with(&self, key: u128) -> u64 {
         let is_ready =
             self.children.get(&key).is_some_and(|it| self.ready.contains(&(it.start, key)));
         self.ready.len() as u64 + u64::from(!is_ready)
     }
 
-    /// The connection whose turn it is, and whether it has used less than its share.
-    pub fn next(&self) -> Option<(Path, bool)> {
-        let (mut node, mut path, mut is_light) = (self, Path::default(), false);
+    /// The connection whose turn it is.
+    pub fn next(&self) -> Option<Path> {
+        let (mut node, mut path) = (self, Path::default());
         for step in &mut path {
-            let &(start, key) = node.ready.first()?;
-            is_light |= start < node.virtual_time;
+            let &(_, key) = node.ready.first()?;
             (*step, node) = (key, &node.children[&key]);
         }
-        Some((path, is_light))
+        Some(path)
     }
 
     /// Charges the connection that [`Self::next`] named for one transaction.

@@ -6,7 +6,8 @@ use larkspur_safety::Safety;
 
 use super::{Mempool, availability::Word, is_unsequenced, pool::PooledLane, sequenced};
 use crate::{
-    Acknowledgements, Recipient, context::Context, lag::is_far_behind, message::NonVoting,
+    Acknowledgements, Recipient, admission::Credit, context::Context, lag::is_far_behind,
+    message::NonVoting,
 };
 
 /// Acknowledgements are repeated no more often than with the default timing. One repeat can be 100 KiB
@@ -22,18 +23,11 @@ impl Mempool {
         cx: &Context,
         safety: &Safety,
         from: MemberId,
-        Acknowledgements { held, overdue, queue_ms, .. }: Acknowledgements,
+        Acknowledgements { held, overdue, .. }: Acknowledgements,
     ) {
         let now_ms = cx.clock.now_ms;
-        self.queueing.on_reported(from, queue_ms, now_ms);
         for name in held.into_iter().filter(|name| is_unsequenced(safety, name)) {
-            let lane = &mut self.pool[name.lane];
-            if lane.availability.add(from, Word::Acknowledgement, name, now_ms)
-                && name.lane == Lane::light(cx.me)
-                && let Some(sent_ms) = lane.arrived_ms(&name)
-            {
-                self.queueing.on_acknowledged(from, now_ms - sent_ms, now_ms);
-            }
+            self.pool[name.lane].availability.add(from, Word::Acknowledgement, name, now_ms);
         }
         for name in overdue.into_iter().filter(|name| is_unsequenced(safety, name)) {
             self.pool[name.lane].availability.add(from, Word::Report, name, now_ms);
@@ -70,8 +64,10 @@ impl Mempool {
 
     pub(super) fn acknowledge_light(&mut self, cx: &Context, safety: &Safety, id: MemberId) {
         let sequenced = sequenced(safety, Lane::light(id));
-        let allowance = if id == cx.me { u64::MAX } else { self.window.allowance(id) };
-        while let Some(name) = self.pool.acknowledge(id, (sequenced, allowance), cx.clock.now_ms) {
+        // Its member's log may be ahead of this one.
+        let room =
+            if id == cx.me { Credit::ANY } else { self.flow_control.light_room().scaled(2, 1) };
+        while let Some(name) = self.pool.acknowledge(id, (sequenced, room), cx.clock.now_ms) {
             self.say(cx, Word::Acknowledgement, name);
         }
     }
@@ -87,22 +83,23 @@ impl Mempool {
         }
     }
 
-    /// Sends that with the next broadcast, or alone after a tick. It goes
-    /// at once if the leader may be running out of optimism (L8).
-    pub fn announce(&mut self, cx: &mut Context, queue_ms: u64) {
+    /// Sends that with the next broadcast, or alone after a tick. Bulk bundles are not ordered without it, so
+    /// it only lingers if it names one. It goes at once if the leader may be running out of optimism (L8).
+    pub fn announce(&mut self, cx: &mut Context) {
         let optimistic_bytes = cx.optimistic_bytes();
         let is_due = |(unsent, since_ms): &mut (Acknowledgements, u64)| {
-            cx.should_broadcast(*since_ms, cx.tick_ms())
+            let has_bulk = unsent.held.iter().any(|name| name.lane.is_bulk());
+            cx.should_broadcast(*since_ms, if has_bulk { cx.linger_ms() } else { cx.tick_ms() })
                 || 2 * unsent.held.iter().map(|it| it.load.bytes).sum::<usize>() > optimistic_bytes
         };
         if let Some((unsent, _)) = self.unsent.take_if(is_due) {
-            send(cx, Recipient::All, Acknowledgements { queue_ms, ..unsent });
+            send(cx, Recipient::All, unsent);
         }
     }
 
     /// Says again what it has said of the lanes that are stuck, and asks after its own bundles
     /// where they have not been acknowledged. A member that was behind may have let them go.
-    pub fn repeat(&mut self, cx: &mut Context, queue_ms: u64) {
+    pub fn repeat(&mut self, cx: &mut Context) {
         let timeout_ms = cx.tuning.timeout_ms;
         let Some(then_ms) = cx.clock.now_ms.checked_sub(timeout_ms) else { return };
         let every_ms =
@@ -112,7 +109,7 @@ impl Mempool {
         }
         let stuck = self.pool.lanes.iter().filter(|lane| lane.is_stuck_since(then_ms));
         let names = Acknowledgements::MAX_NAMES / cx.committee.size();
-        send(cx, Recipient::All, Acknowledgements { queue_ms, ..said(cx.me, stuck, names) });
+        send(cx, Recipient::All, said(cx.me, stuck, names));
         for peer in cx.peers.heard().iter().filter(|&peer| !self.withholding.applies_to(peer)) {
             for (lane, retransmission) in self.own.iter().zip(&mut self.retransmission) {
                 let pooled = &self.pool[Lane::of(cx.me, lane.kind)];

@@ -1,100 +1,130 @@
-//! How much this member's lane may hold, by the congestion window (L6).
+//! Flow control (L6): how much each of this member's lanes may hold.
+//!
+//! A light lane has a fixed room, so what reaches the chain unchecked is always little. A bulk lane is
+//! paced by its own acknowledgements, which follow the work on its bundles. So whatever is short, links
+//! or CPUs, the queue stands before the chain, where light traffic passes it. No leader is in that loop.
 
-use larkspur_chain::{BundleRef, Lane, Load};
-use larkspur_proof::{MemberId, MemberSet};
+use std::collections::VecDeque;
+
+use larkspur_chain::{BundleRef, Lane, LaneKind, Load};
 use larkspur_safety::Safety;
 
-use super::{
-    Mempool,
-    acknowledging::{LEAST_REPEAT_MS, REPEAT_ROUND_TRIPS},
-    window::Reading,
-};
-use crate::{admission::cost, context::Context, limits::UNCERTIFIED_BLOCKS};
+use super::{Mempool, is_unsequenced};
+use crate::{admission::Credit, context::Context, limits::LIGHT_ROOM};
 
-impl Mempool {
-    /// The most that it may hold (L6).
-    pub fn lane_share(&self, cx: &Context, round_trip_ms: u64) -> u64 {
-        let interval_ms = cx.pace.stretch(cx.tuning.bundle_ms + cx.tuning.linger_ms);
-        let paced = match self.is_lane_late(cx) {
-            true => 0,
-            false => self.window.paced(cx.me, interval_ms, round_trip_ms),
-        };
-        self.window.share(cx.me).min(cost(self.own[0].sent_load()) + paced)
+/// A bulk lane may have unacknowledged what was acknowledged in this many round trips. An
+/// acknowledgement takes under two, so the rate can more than double in that time.
+const CREDIT_ROUND_TRIPS: u64 = 4;
+/// Or in this time, if that is longer. On short round trips the checks take most of it.
+const LEAST_CREDIT_MS: u64 = 200;
+/// And this many full bundles more, which is all that a lane starts with.
+const CREDIT_BUNDLES: u64 = 2;
+/// While the log stands still, a light lane gains its room again in each such time, as it usually does.
+const ROOM_MS: u64 = 128;
+/// It does so for this long, which outlasts a failed view.
+const LONGEST_STALL_MS: u64 = 1_000;
+
+#[derive(Default)]
+pub struct FlowControl {
+    /// The member's own bulk bundles that are neither available nor sequenced.
+    unacknowledged: Vec<BundleRef>,
+    /// When the others became so, within the time that counts. There is at most one for each millisecond.
+    acknowledged: VecDeque<(u64, Load)>,
+    /// For how long the log has stood still though a leader had work, less the time since it went on.
+    stalled_ms: u64,
+    appended_ms: u64,
+    reviewed_ms: u64,
+}
+
+impl FlowControl {
+    pub fn on_sent(&mut self, name: &BundleRef) {
+        self.unacknowledged.extend(name.lane.is_bulk().then_some(name));
     }
 
-    /// The most that may wait for it, if work queues (L6).
-    pub fn backlog_limit(&self, cx: &Context, queue_ms: u64) -> Option<u64> {
-        self.window.backlog_limit((cx.me, cost(self.own[0].load())), queue_ms, cx.full_block())
+    pub fn on_appended(&mut self, now_ms: u64) {
+        self.appended_ms = now_ms;
     }
 
-    /// Whether a bundle of its own has waited for a quorum's acknowledgements for half a deadline. Its
-    /// link is then full, or there is no quorum. More bundles would only queue behind that one, where
-    /// light clients cannot pass them.
-    fn is_lane_late(&self, cx: &Context) -> bool {
-        let own = &self.pool.lanes[cx.me.index()];
-        let wait_ms = LEAST_REPEAT_MS.max(REPEAT_ROUND_TRIPS * cx.round_trip_ms);
-        let is_old =
-            |name: &&_| own.arrived_ms(name).is_some_and(|it| it + wait_ms < cx.clock.now_ms);
-        let names = self.own[0].sent().map(|bundle| bundle.name());
-        names
-            .take_while(is_old)
-            .any(|name| !self.is_available(name) && !self.awaits_far_members(cx, name))
+    /// A failed leader is no reason for flows to move, and each move would cost them a further pause.
+    pub fn light_room(&self) -> Load {
+        LIGHT_ROOM.scaled(ROOM_MS + self.stalled_ms, ROOM_MS)
     }
 
-    /// Whether a bundle of its own would have a quorum with the members that are too far away to be late
-    /// yet. A Byzantine member gains nothing by seeming far, as it could acknowledge instead.
-    fn awaits_far_members(&self, cx: &Context, name: &BundleRef) -> bool {
-        let sent_ms = self.pool.lanes[cx.me.index()].arrived_ms(name).unwrap_or(0);
-        let has_time = |&peer: &MemberId| {
-            (cx.clock.now_ms - sent_ms) / REPEAT_ROUND_TRIPS < cx.peers.least_trip_ms(peer)
-        };
-        let far = cx.peers.heard().iter().filter(has_time);
-        MemberSet::from_iter(far.chain(self.holders(name).iter())).len() >= cx.committee.quorum()
+    /// How much the bulk lane may have that a quorum has not acknowledged.
+    pub fn bulk_credit(&self) -> Load {
+        let lately: Load = self.acknowledged.iter().map(|&(_, load)| load).sum();
+        lately + Load::BUNDLE_LIMIT.scaled(CREDIT_BUNDLES, 1)
     }
 
-    /// A small message, on the connection that carries no bundles, was answered after `trip_ms`.
-    pub fn on_round_trip(&mut self, peer: MemberId, trip_ms: u64) {
-        self.queueing.on_round_trip(peer, trip_ms);
-    }
-
-    /// Congestion window (L6): follows the committee's load, to know how much each lane may hold.
-    /// `queue_ms` is how long work waits for this member's CPU or disk.
-    pub fn review_window(
-        &mut self,
-        cx: &Context,
-        safety: &Safety,
-        queue_ms: u64,
-        round_trip_ms: u64,
-    ) {
+    fn note_acknowledged(&mut self, load: Load, cx: &Context) {
         let now_ms = cx.clock.now_ms;
-        self.lateness.review(cx, &self.pool);
-        self.queueing.on_reported(cx.me, queue_ms, now_ms);
-        let working = cx.committee.ids().filter(|&member| cx.is_working(member)).collect();
-        let quiet = cx.peers.unheard_for(cx.pace.extend(cx.tuning.silence_ms / 3), now_ms);
-        for (id, lane) in Lane::all(cx.committee.size()).zip(&mut self.pool.lanes) {
-            lane.is_quiet = quiet.contains(id.member());
+        match self.acknowledged.back_mut() {
+            Some((at_ms, sum)) if *at_ms == now_ms => *sum += load,
+            _ => self.acknowledged.extend((load.transactions > 0).then_some((now_ms, load))),
         }
-        let since_ms = now_ms.saturating_sub(cx.tuning.timeout_ms.max(4 * round_trip_ms));
-        let unsequenced = self.pool.lanes.iter().map(|lane| lane.cost_in_flight(since_ms)).sum();
-        self.window.on_certified(safety.log().certified_height());
-        self.window.set_most(widest_window(cx.full_block()), cx.is_load_high());
-        if self.window.advance_pace(cx.me, now_ms, round_trip_ms) {
-            cx.clock.wake_in(cx.linger_ms().max(1));
-        }
-        let most = self.window.share(cx.me).min(cost(Load::lane_limit(&cx.committee)));
-        let reading = Reading {
-            unsequenced,
-            is_lane_slack: 2 * cost(self.own[0].load()) < most,
-            queue_ms: self.queueing.of_quorum_ms(working, now_ms),
-            work_queue_ms: self.queueing.of_work_ms(working, now_ms),
-            round_trip_ms,
+        let span_ms = LEAST_CREDIT_MS.max(CREDIT_ROUND_TRIPS * cx.round_trip_ms);
+        while self.acknowledged.pop_front_if(|(at_ms, _)| *at_ms + span_ms <= now_ms).is_some() {}
+    }
+
+    /// `owed_ms` is since when some light bundle has been available and unsequenced.
+    fn note_stall(&mut self, owed_ms: Option<u64>, cx: &Context) {
+        let now_ms = cx.clock.now_ms;
+        let passed_ms = now_ms - std::mem::replace(&mut self.reviewed_ms, now_ms);
+        let stalls_ms = owed_ms.map_or(now_ms, |it| it.max(self.appended_ms) + 2 * cx.block_ms());
+        self.stalled_ms = match now_ms.saturating_sub(stalls_ms) {
+            0 => self.stalled_ms.saturating_sub(passed_ms),
+            stood_ms => LONGEST_STALL_MS.min(self.stalled_ms + passed_ms.min(stood_ms)),
         };
-        self.window.step(now_ms, reading);
     }
 }
 
-/// No more can be uncertified anyway (E2). The rest would wait for a block, which shows as no queue,
-/// until honest leaders missed their deadline.
-pub(super) fn widest_window(full_block: Load) -> u64 {
-    UNCERTIFIED_BLOCKS * cost(full_block)
+impl Mempool {
+    /// Brings up to date all that follows from the lanes' acknowledgements, and from time.
+    pub fn review(&mut self, cx: &Context, safety: &Safety) {
+        let Self { pool, flow_control, .. } = self;
+        self.lateness.review(cx, pool);
+        let quiet = cx.peers.unheard_for(cx.pace.extend(cx.tuning.silence_ms / 3), cx.clock.now_ms);
+        for (id, lane) in Lane::all(cx.committee.size()).zip(&mut pool.lanes) {
+            lane.is_quiet = quiet.contains(id.member());
+        }
+        let is_through = |name: &mut BundleRef| {
+            pool[name.lane].availability.is_available(name) || !is_unsequenced(safety, name)
+        };
+        let load = flow_control.unacknowledged.extract_if(.., is_through).map(|it| it.load).sum();
+        flow_control.note_acknowledged(load, cx);
+        let lanes = pool.lanes.iter().zip(&safety.tree().root().cursors).take(cx.committee.size());
+        let owed = lanes.flat_map(|(lane, &cursor)| lane.availability.next_tallies(cursor));
+        flow_control.note_stall(owed.filter_map(|(_, it)| it.acknowledged_ms).min(), cx);
+    }
+
+    /// What admission may hand to the lanes.
+    pub fn credit(&self, cx: &Context) -> Credit {
+        let (limit, flow_control) = (Load::lane_limit(&cx.committee), &self.flow_control);
+        let lanes = self.old_lane.as_ref().map_or(&self.own, |old| &old.lanes);
+        let [light, bulk] = lanes;
+        let light_room = flow_control.light_room().within(limit.scaled(1, 2));
+        // The flows that stay need not wait for the room that those which move still hold.
+        let with_reserve = |room: Load| room.scaled(5, 4);
+        let unacknowledged = flow_control.unacknowledged.iter().map(|name| name.load).sum();
+        let acknowledged = bulk.sent_load().saturating_sub(unacknowledged);
+        // The two share the limit, of which the light lane always has its usual part.
+        let left = limit.saturating_sub(with_reserve(LIGHT_ROOM));
+        let most = [
+            with_reserve(light_room).within(limit.saturating_sub(bulk.load().within(left))),
+            (acknowledged + flow_control.bulk_credit())
+                .within(left.within(limit.saturating_sub(light.load()))),
+        ];
+        let mut credit = Credit { held: [light.load(), bulk.load()], most, light_room };
+        // Admission cannot tell whose transactions such a lane still holds, so the lane first empties.
+        for lane in LaneKind::ALL.map(|it| it as usize).into_iter().filter(|&it| lanes[it].has_gaps)
+        {
+            (credit.held[lane], credit.most[lane]) = (Credit::ANY, Load::default());
+        }
+        credit
+    }
+
+    /// How much its bulk lane may have that a quorum has not acknowledged.
+    pub fn bulk_credit(&self) -> Load {
+        self.flow_control.bulk_credit()
+    }
 }

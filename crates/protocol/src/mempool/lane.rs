@@ -22,6 +22,8 @@ pub struct OwnLane {
     /// `None` until this start has opened its incarnation.
     next: Option<Cursor>,
     pub sealed_ms: u64,
+    /// Whether anything that it was given has left before something older that it still holds.
+    pub has_gaps: bool,
 }
 
 impl OwnLane {
@@ -35,6 +37,7 @@ impl OwnLane {
             sent: VecDeque::new(),
             next: None,
             sealed_ms: 0,
+            has_gaps: false,
         }
     }
 
@@ -67,6 +70,11 @@ impl OwnLane {
         self.waiting_load += load;
         self.waiting.push_back(transaction);
         Ok(())
+    }
+
+    /// Some of what it was given has been refused, or has left out of order.
+    pub fn note_gap(&mut self) {
+        self.has_gaps = self.load.transactions > 0;
     }
 
     pub fn is_empty(&self) -> bool {
@@ -122,6 +130,7 @@ impl OwnLane {
             self.load -= bundle.load();
             passed.push(bundle);
         }
+        self.has_gaps &= self.load.transactions > 0;
         passed
     }
 

@@ -11,7 +11,7 @@ use crate::{context::Context, time::Belief};
 
 /// A member's lanes of an epoch that has closed.
 pub struct OldLane {
-    lanes: [OwnLane; 2],
+    pub(super) lanes: [OwnLane; 2],
     epoch: u64,
     member: MemberId,
     /// Its view of a jump of its clock, which goes to the same replica (T5).
@@ -37,10 +37,13 @@ impl Mempool {
     /// Only once the log has the whole of the old lane's epoch is it known which transactions are
     /// left. One that was excluded must not go out again, or it could follow what came after it (L2).
     pub fn inherit(&mut self, safety: &Safety, old: OldLane) {
-        match safety.log().last().epoch_of_child().is_some_and(|(next, _)| next > old.epoch) {
-            true => iter::zip(&mut self.own, &old.lanes)
-                .for_each(|(new, old)| new.reopen(old.transactions())),
-            false => self.old_lane = Some(old),
+        if safety.log().last().epoch_of_child().is_some_and(|(next, _)| next > old.epoch) {
+            for (new, old) in iter::zip(&mut self.own, &old.lanes) {
+                new.reopen(old.transactions());
+                new.has_gaps = old.has_gaps;
+            }
+        } else {
+            self.old_lane = Some(old);
         }
     }
 

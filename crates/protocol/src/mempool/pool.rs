@@ -14,7 +14,7 @@ use super::{
     queue::{Held, Queue},
     stockpiles::LastTurn,
 };
-use crate::{admission::cost, scale::Growth};
+use crate::scale::Growth;
 
 /// How long a lane that forged a signature is not acknowledged.
 const BARRED_MS: u64 = 60_000;
@@ -110,15 +110,6 @@ impl PooledLane {
         oldest.and_then(|name| self.arrived_ms(name)).is_some_and(|at_ms| at_ms <= then_ms)
     }
 
-    /// What the lane has in flight (L6). A bundle that came before `since_ms` and is still not
-    /// available may never be, so it would only keep the window from narrowing.
-    pub fn cost_in_flight(&self, since_ms: u64) -> u64 {
-        let is_in_flight = |held: &&Held| {
-            held.arrived_ms >= since_ms || self.availability.is_available(held.bundle.name())
-        };
-        self.acknowledged.iter().filter(is_in_flight).map(|held| cost(held.bundle.load())).sum()
-    }
-
     /// A lane that forged a signature is not acknowledged for a while.
     pub fn bar(&mut self, now_ms: u64) {
         self.barred_until_ms = now_ms + BARRED_MS;
@@ -167,25 +158,21 @@ impl Pool {
     }
 
     /// Acknowledgements (L4): promises to keep a light lane's next bundle, if it continues the lane and
-    /// the lane holds less than its `allowance`. What a restart left behind may use that up, so the
-    /// first bundle of an incarnation needs only that some is left.
+    /// fits in its `room`. One that the log can take next needs none, as what a restart left behind may
+    /// fill the room.
     pub fn acknowledge(
         &mut self,
         member: MemberId,
-        (sequenced, allowance): (Cursor, u64),
+        (sequenced, room): (Cursor, Load),
         now_ms: u64,
     ) -> Option<BundleRef> {
         let lane = &mut self[Lane::light(member)];
         let name = *lane.unacknowledged(now_ms).next()?.0.name();
-        let (continues, held) = match name.cursor.sequence.checked_sub(1) {
-            None => (true, 0),
-            Some(sequence) => {
-                let follows = lane.acknowledged.at(Cursor { sequence, ..name.cursor }).is_some();
-                (follows || name.cursor == sequenced, cost(lane.acknowledged.load()))
-            }
-        };
-        let is_allowed = (held < allowance || name.cursor == sequenced) && allowance > 0;
-        (continues && is_allowed).then(|| {
+        let before =
+            name.cursor.sequence.checked_sub(1).map(|sequence| Cursor { sequence, ..name.cursor });
+        let is_next = before.is_none() || name.cursor == sequenced;
+        let follows = before.is_some_and(|before| lane.acknowledged.at(before).is_some());
+        (is_next || (follows && (lane.acknowledged.load() + name.load).fits(room))).then(|| {
             lane.promise(name.cursor);
             name
         })

@@ -52,8 +52,8 @@ impl Scene {
         *bundle.name()
     }
 
-    pub fn acknowledge(&mut self, allowance: u64) -> Vec<BundleRef> {
-        iter::from_fn(|| self.pool.acknowledge(LANE, (START[0], allowance), 0)).collect()
+    pub fn acknowledge(&mut self, room: Load) -> Vec<BundleRef> {
+        iter::from_fn(|| self.pool.acknowledge(LANE, (START[0], room), 0)).collect()
     }
 
     pub fn say(&mut self, members: u8, word: Word, name: BundleRef) {

@@ -7,11 +7,10 @@ use larkspur_proof::{Entries, MemberId, Transaction};
 use larkspur_safety::Safety;
 
 use super::{Mempool, lane::OwnLane, sequenced, unverified::Arrival};
-use crate::{Reason, admission::cost, context::Context, lag::is_voting, message::NonVoting};
+use crate::{Reason, context::Context, lag::is_voting, message::NonVoting};
 
 impl Mempool {
     /// Takes clients' transactions into one of this member's lanes, and refuses those that it cannot.
-    /// The two lanes share one limit.
     pub fn on_submit(
         &mut self,
         cx: &mut Context,
@@ -19,15 +18,17 @@ impl Mempool {
         kind: LaneKind,
         transactions: Vec<Transaction>,
     ) {
-        let (is_open, held) = (is_voting(cx, safety), self.lane_load());
-        let lane = &mut self.own[kind as usize];
-        let limit = (Load::lane_limit(&cx.committee) + lane.load()).saturating_sub(held);
+        let is_open = is_voting(cx, safety) && self.old_lane.is_none();
+        let limit = Load::lane_limit(&cx.committee);
+        let lane =
+            &mut self.old_lane.as_mut().map_or(&mut self.own, |old| &mut old.lanes)[kind as usize];
         let refused = transactions.into_iter().filter_map(|transaction| match is_open {
             true => lane.push(transaction, limit).err(),
             false => Some(transaction),
         });
         let refused: Vec<_> = refused.map(|transaction| *transaction.id()).collect();
         if !refused.is_empty() {
+            lane.note_gap();
             let reason = if is_open { Reason::Overloaded } else { Reason::CatchingUp };
             cx.outbox.refuse(reason, refused);
         }
@@ -83,12 +84,8 @@ impl Mempool {
             LaneKind::Light => safety.sign_bundle(cursor, transactions),
             LaneKind::Bulk => safety.sign_bulk_bundle(cursor, transactions),
         };
-        let lane = &mut self.own[kind as usize];
-        let is_full = lane.has_full_bundle();
-        let bundle = lane.seal(sequenced, &cx.clock, sign);
-        if is_full {
-            self.window.on_full_bundle(cost(bundle.load()));
-        }
+        let bundle = self.own[kind as usize].seal(sequenced, &cx.clock, sign);
+        self.flow_control.on_sent(bundle.name());
         let to = self.withholding.recipients(bundle.name(), cx.clock.now_ms);
         cx.outbox.send(to, NonVoting::Bundle(bundle.clone()));
         self.hold(cx, safety, Arrival { from: cx.me, bundle, at_ms: cx.clock.now_ms });
@@ -132,6 +129,7 @@ fn pass_lane(
         let decided = BTreeSet::from_iter(placed.chain(exclusions.values().flatten()));
         let sent = passed.iter().flat_map(|bundle| bundle.transactions());
         lane.reopen(sent.filter(|tx| !decided.contains(tx.id())));
+        lane.note_gap();
         // The batch may be from long before they were signed, so its log time says nothing of them.
         if let Some(ids) = exclusions.remove(&Exclusion::LifetimeTooLong) {
             cx.outbox.refuse(Reason::CatchingUp, ids);

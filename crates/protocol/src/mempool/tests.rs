@@ -269,7 +269,7 @@ fn only_lost_bundles_are_sent_again_and_only_once_for_each_question() {
     let mut answer = |asked_ms: Option<u64>, attempt, lost: &[Cursor]| {
         if let Some(now_ms) = asked_ms {
             member.set_time(now_ms);
-            member.mempool.repeat(&mut member.cx, 0);
+            member.mempool.repeat(&mut member.cx);
         }
         let lane = member.cx.me.into();
         member.mempool.on_lost(&mut member.cx, peer, (lane, attempt, lost));
@@ -290,7 +290,7 @@ fn a_short_timeout_does_not_have_acknowledgements_repeated_more_often() {
     member.cx.tuning.timeout_ms = 150;
     for now_ms in 2_000..3_000 {
         member.set_time(now_ms);
-        member.mempool.repeat(&mut member.cx, 0);
+        member.mempool.repeat(&mut member.cx);
     }
     let is_repeat =
         |it: &Action| matches!(it, Action::Send(_, crate::Message::Acknowledgements(_)));
@@ -309,7 +309,7 @@ fn only_more_than_f_late_lanes_make_a_member_wait_longer_for_bundles() {
             member.mempool.on_acknowledgements(&member.cx, &member.safety, peer, said);
         }
         member.set_time(100);
-        member.mempool.review_window(&member.cx, &member.safety, 0, 0);
+        member.mempool.review(&member.cx, &member.safety);
         assert_eq!(member.mempool.patience_ms(&member.cx), patience_ms);
     }
 }
@@ -327,7 +327,7 @@ fn a_member_that_the_quorum_needs_does_not_wait_for_a_bundle_that_was_passed_ove
     }
     member.set_time(100);
     let Member { cx, safety, mempool, .. } = &mut member;
-    mempool.review_window(cx, safety, 0, 0);
+    mempool.review(cx, safety);
     mempool.pool.insert(Arc::new(sender.safety.sign_bundle(cursor.next(), &[])), 100);
     let others = Vec::from_iter(peers.iter().copied().filter(|&it| it != sender.cx.me));
     let waits_ms = [others[0], others[1]].map(|unable| {
@@ -382,7 +382,7 @@ fn tick(member: &mut Member, now_ms: u64) -> Vec<Action> {
     member.set_time(now_ms);
     let Member { cx, safety, mempool, .. } = member;
     mempool.verify_if_due(cx, safety);
-    mempool.announce(cx, 0);
+    mempool.announce(cx);
     cx.outbox.take().into_iter().collect()
 }
 
@@ -437,7 +437,7 @@ fn a_leader_is_not_optimistic_about_the_bundle_of_a_member_that_has_gone_quiet()
         leader.set_time(500 + quiet_ms);
         let Member { cx, safety, mempool, .. } = leader;
         mempool.verify(cx, safety);
-        mempool.review_window(cx, safety, 0, 0);
+        mempool.review(cx, safety);
         assert_eq!(leader.propose().iter().any(|it| it.bundles == [name]), is_proposed);
     }
 }

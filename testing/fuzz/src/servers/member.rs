@@ -57,7 +57,8 @@ pub static GATEWAY: LazyLock<Ports> = LazyLock::new(|| {
         voting: true,
         ..Status::new(committee().clone(), Some(MemberId(0)))
     });
-    let (submissions, mut taken) = mpsc::channel::<Vec<Transaction>>(256);
+    let (submissions, mut taken) =
+        mpsc::channel::<(larkspur_chain::LaneKind, Vec<Transaction>)>(256);
     let clients = Clients { issuers: vec![issuer().public()], ..Clients::default() };
     let config = Config { clients, ..Config::new(any_port, any_port, any_port) };
     let context = Context {
@@ -78,7 +79,7 @@ pub static GATEWAY: LazyLock<Ports> = LazyLock::new(|| {
     let ports = Ports { api: gateway.api_address(), admin: gateway.admin_address() };
     thread::spawn(move || {
         let _kept = (dir, store, status);
-        while let Some(transactions) = taken.blocking_recv() {
+        while let Some((_, transactions)) = taken.blocking_recv() {
             gateway.dropped(transactions.iter().map(|tx| *tx.id()).collect(), Code::Overloaded);
         }
     });

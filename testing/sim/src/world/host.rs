@@ -266,7 +266,8 @@ impl Host {
             status: replica.status(),
             replica,
             holds_until_ms: if entry.is_some() { now_ms + HOLD_MS } else { 0 },
-            entry: entry.unwrap_or_else(|| Entry::new(&keyring.fixture.committee)),
+            entry: entry
+                .unwrap_or_else(|| Entry::new(&keyring.fixture.committee, scenario.light_room)),
             checked_us: 0,
             busy_until_us: 0,
             mailbox: Vec::new(),

@@ -51,11 +51,11 @@ impl World<'_> {
         process.busy_until_us = process.busy_until_us.max(now_ms * 1_000)
             + process.mailbox.iter().map(|it| machines.receiving_us(it)).sum::<u64>();
         let now = process.now(now_ms, unix_ms);
-        if (process.status.voting || now_ms >= process.holds_until_ms)
-            && let Some(submitted) = process.entry.hand_over(now_ms)
-        {
-            process.mailbox.push(submitted);
-            process.mailbox.extend(self.scenario.wants_final.then_some(Event::FinalWanted));
+        if process.status.voting || now_ms >= process.holds_until_ms {
+            for submitted in process.entry.hand_over(now_ms) {
+                process.mailbox.push(submitted);
+                process.mailbox.extend(self.scenario.wants_final.then_some(Event::FinalWanted));
+            }
         }
         for mut event in process.mailbox.drain(..) {
             if target.attacker.as_mut().is_none_or(|it| it.on_event(&mut event, unix_ms)) {
@@ -81,9 +81,9 @@ impl World<'_> {
             process.lane_height = process.status.derived;
         }
         let (status, wait_ms) = (process.status, process.replica.wake_ms() - now.steady_ms);
-        let shed = process.entry.shed(&status);
-        self.clients.on_refused(host, &shed);
-        self.flooder.on_refused(host, &shed);
+        let overdue = process.entry.withdraw_overdue();
+        self.clients.on_refused(host, &overdue);
+        self.flooder.on_refused(host, &overdue);
         let wait_ms = if process.entry.grant(&status) { 1 } else { wait_ms };
         self.watch_step(host, (&before, &status), now.steady_ms);
         self.outcome.work.note_step(status.connected, &actions);

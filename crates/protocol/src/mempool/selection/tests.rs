@@ -46,7 +46,7 @@ fn lanes_that_flood_do_not_starve_those_with_small_bundles() {
 fn a_leader_proposes_only_so_much_that_is_not_available() {
     let mut scene = Scene::new();
     let names = [0, 1, 2].map(|sequence| scene.arrive(LANE, (1, sequence), 10));
-    scene.acknowledge(u64::MAX);
+    scene.acknowledge(Load::BLOCK_LIMIT);
     assert_eq!(scene.proposed(0), []);
     assert_eq!(scene.proposed(names[0].load.bytes), names[..1]);
     scene.say(21, Word::Acknowledgement, names[0]);
@@ -58,7 +58,7 @@ fn a_bundle_takes_less_of_a_leaders_optimism_the_more_honest_members_must_hold_i
     for (acknowledged, parts) in [(1, 1), (11, 1), (12, 2), (16, 6), (20, 10)] {
         let mut scene = Scene::new();
         let name = scene.arrive(LANE, (1, 0), 60);
-        scene.acknowledge(u64::MAX);
+        scene.acknowledge(Load::BLOCK_LIMIT);
         scene.say(acknowledged, Word::Acknowledgement, name);
         let needed_bytes = name.load.bytes / parts;
         assert_eq!(
@@ -86,7 +86,7 @@ fn a_members_two_lanes_share_its_advance_and_the_light_one_goes_first() {
     let mut scene = Scene::new();
     let [bulk, light] =
         [Lane::bulk(LANE), Lane::light(LANE)].map(|it| scene.arrive(it, (1, 0), 10));
-    scene.acknowledge(u64::MAX);
+    scene.acknowledge(Load::BLOCK_LIMIT);
     assert_eq!(scene.proposed(2 * light.load.bytes), [light]);
     assert_eq!(scene.proposed(3 * light.load.bytes), [light, bulk]);
 }
