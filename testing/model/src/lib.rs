@@ -3,8 +3,8 @@
 //! [`voting`] asks whether two conflicting blocks can commit, or be certified early. [`evidence`]
 //! asks whether an honest member can be blamed when they do. [`segments`] takes agreement as
 //! settled, and asks whether forcing can contradict a certificate. [`lanes`] asks whether
-//! members can vote for bundles that they lack, and [`verdicts`] whether acknowledgements can stand in
-//! for checks of clients' signatures. They do neither yet. [`closing`] and [`entering`]
+//! members can vote for bundles that they lack, which they do not do yet. [`verdicts`] asks whether
+//! acknowledgements can stand in for checks of clients' signatures. [`closing`] and [`entering`]
 //! ask whether a change of committee can fork or stall. Each lists its rules and can
 //! leave any out, so the tests show which rules safety needs, and that the checks can fail.
 //!

@@ -35,7 +35,7 @@ enum Model {
     Segments(Segments),
     /// Planned rules for voting without payloads, with lost disks in turn.
     Lanes(Lanes),
-    /// Planned rules by which acknowledgements give the verdict on clients' signatures.
+    /// The rules by which acknowledgements give the verdict on clients' signatures.
     Verdicts(Verdicts),
     /// The rules that close an epoch, with a Byzantine leader.
     Closing(Closing),

@@ -1,9 +1,8 @@
-//! Could acknowledgements stand in for checks of clients' signatures? Members do not follow these
-//! rules yet.
+//! The verdict on clients' signatures in a bulk lane (K2, K3, K5).
 //!
-//! A member acknowledges a bundle of a bulk lane only once it knows that the signatures are good: it
-//! has checked them, or f+1 members have acknowledged the bundle. Then f+1 acknowledgements are also
-//! the bundle's verdict, beside the claims of K2.
+//! A member acknowledges a bulk bundle, in any order, once it knows that the signatures are good: it has
+//! made or checked the bundle, or f+1 members have acknowledged it. It claims the lane's part of a block
+//! once it knows that of each bundle there. Either is a verdict, and so are f+1 claims.
 //!
 //! There is one lane of two cursors, each with a good bundle and a forged rival, and one block. The f
 //! Byzantine members acknowledge and claim everything, to whom they like. A member may act on any
@@ -16,7 +15,8 @@ use crate::Findings;
 /// A rule that the model can leave out.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Rule {
-    /// A member acknowledges a bundle only once it knows that it is good, and not on arrival.
+    /// A member acknowledges a bundle only once it knows that it is good, and not on arrival, as it
+    /// does in a light lane.
     KnowBeforeAcknowledging,
     /// It takes f+1 acknowledgements, and not f.
     OneHonestWitness,
@@ -116,8 +116,6 @@ struct Member {
     acknowledged: Bundles,
     /// What it has ever acknowledged. Some peer may still count that.
     ever_acknowledged: Bundles,
-    /// Whether it has ever said that the lane's part of the block is good.
-    has_claimed: bool,
     /// The block's bundles that get positions, once it has the verdict.
     kept: Option<Bundles>,
 }
@@ -127,6 +125,9 @@ struct Member {
 pub struct State {
     members: Vec<Member>,
     block: Option<Bundles>,
+    /// Whether one of them has ever said that the lane's part of the block is good. With the Byzantine
+    /// members' claims, that makes f+1.
+    is_claimed: bool,
     restarts: u8,
 }
 
@@ -135,7 +136,7 @@ pub struct State {
 pub enum Step {
     /// The leader proposes a block with these bundles.
     Propose(Bundles),
-    /// A member checks a bundle. It claims the lane once it has found all of the block's good.
+    /// A member checks a bundle.
     Check(usize, Bundle),
     /// It acknowledges a bundle.
     Acknowledge(usize, Bundle),
@@ -195,12 +196,17 @@ impl Verdicts {
         state.block.filter(|block| block.iter().all(|it| self.is_signed(it)))
     }
 
-    fn may_acknowledge(&self, state: &State, member: &Member, bundle: Bundle) -> bool {
-        let is_next = member.acknowledged.iter().count() == usize::from(bundle.cursor);
-        let is_known = (member.checked.contains(bundle) && !bundle.is_forged)
-            || self.is_vouched_for(state, bundle)
-            || !self.keeps(Rule::KnowBeforeAcknowledging);
-        self.is_signed(bundle) && is_next && is_known
+    /// Whether a member can know that a bundle is good, other than by claims.
+    fn can_know(&self, state: &State, number: usize, bundle: Bundle) -> bool {
+        let is_own = self.honest_owner && number == 0;
+        let has_seen = is_own || state.members[number].checked.contains(bundle);
+        (has_seen && !bundle.is_forged) || self.is_vouched_for(state, bundle)
+    }
+
+    fn may_acknowledge(&self, state: &State, number: usize, bundle: Bundle) -> bool {
+        let is_known =
+            self.can_know(state, number, bundle) || !self.keeps(Rule::KnowBeforeAcknowledging);
+        self.is_signed(bundle) && !state.members[number].acknowledged.contains(bundle) && is_known
     }
 
     /// What a member keeps of the block if it has a verdict, when it has counted enough
@@ -244,6 +250,7 @@ impl Model for Verdicts {
         vec![State {
             members: vec![Member::default(); 2 * self.faulty() + 1],
             block: None,
+            is_claimed: false,
             restarts: 0,
         }]
     }
@@ -255,8 +262,7 @@ impl Model for Verdicts {
         }
         let block = state.block.unwrap_or_default();
         let vouched: Bundles = block.iter().filter(|&it| self.is_vouched_for(state, it)).collect();
-        // With the Byzantine members' claims, one honest claim makes f+1.
-        let has_claims = state.count(|it| it.has_claimed) > 0;
+        let has_claims = state.is_claimed;
         for (number, member) in state.members.iter().enumerate() {
             for bundle in Bundle::all() {
                 // To check a forged bundle that the block does not name changes nothing.
@@ -264,7 +270,7 @@ impl Model for Verdicts {
                 if is_of_use && !member.checked.contains(bundle) {
                     steps.push(Step::Check(number, bundle));
                 }
-                if self.may_acknowledge(state, member, bundle) {
+                if self.may_acknowledge(state, number, bundle) {
                     steps.push(Step::Acknowledge(number, bundle));
                 }
             }
@@ -293,13 +299,12 @@ impl Model for Verdicts {
                 next.restarts += 1;
             }
         }
-        if let Some(block) = next.block.filter(|block| !block.has_forgery()) {
-            for member in members.iter_mut() {
-                member.has_claimed |= block.iter().all(|it| member.checked.contains(it));
-            }
-        }
+        let can_claim = |block: Bundles| {
+            (0..next.members.len()).any(|nth| block.iter().all(|it| self.can_know(&next, nth, it)))
+        };
+        next.is_claimed |= next.block.is_some_and(can_claim);
         // The members are alike, but for an honest owner.
-        members[usize::from(self.honest_owner)..].sort();
+        next.members[usize::from(self.honest_owner)..].sort();
         Some(next)
     }
 
@@ -317,10 +322,19 @@ impl Model for Verdicts {
                 whole.is_none() || state.count(|it| it.kept.is_some() && it.kept != whole) == 0
             }),
             Property::always("a committed block gets its verdict", Self::all_can_decide),
-            Property::sometimes("a verdict rests on acknowledgements alone", |_, state: &State| {
-                state.restarts == 0
-                    && state.count(|it| it.has_claimed) == 0
-                    && state.count(|it| it.kept.is_some() && it.checked.0 == 0) > 0
+            Property::sometimes(
+                "a verdict comes though no member checked all",
+                |_, state: &State| {
+                    let has_checked_all =
+                        |it: &Member| state.block.is_some_and(|b| b.0 & !it.checked.0 == 0);
+                    state.restarts == 0
+                        && state.count(has_checked_all) == 0
+                        && state.count(|it| it.kept.is_some_and(|kept| kept.0 != 0)) > 0
+                },
+            ),
+            Property::sometimes("acknowledgements go out of lane order", |_, state: &State| {
+                state.count(|it| it.acknowledged.has_cursor(1) && !it.acknowledged.has_cursor(0))
+                    > 0
             }),
             Property::sometimes(
                 "a member acknowledges what it has not checked",

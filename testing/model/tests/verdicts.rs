@@ -1,4 +1,4 @@
-//! The planned verdict by acknowledgements keeps the promises, and each of its rules is needed.
+//! The verdict by acknowledgements (K5) keeps the promises, and each of its rules is needed.
 
 use clap::ValueEnum;
 use larkspur_model::verdicts::{Rule, Verdicts};

@@ -4,7 +4,8 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use larkspur_proof::{Digest, Height, MemberId, Signature};
 use larkspur_protocol::{
-    Bundle, Event, LaneClaim, LaneSet, Message, Rank, Report, Status, Timeout, View, Vote,
+    Acknowledgements, Bundle, BundleRef, Event, LaneClaim, LaneSet, Message, Rank, Report, Status,
+    Timeout, View, Vote,
 };
 
 use super::{Behavior, Context};
@@ -58,17 +59,38 @@ impl Behavior for SignEverything {
     }
 }
 
+/// Says that every signature is good: in its claims, and by acknowledging every bulk bundle that it hears of (K5).
 pub struct FalseChecks;
+
+fn acknowledge_bulk(names: &[BundleRef]) -> Option<Message> {
+    let held = Vec::from_iter(names.iter().copied().filter(|name| name.lane.is_bulk()));
+    (!held.is_empty())
+        .then(|| Message::Acknowledgements(Acknowledgements { held, ..Default::default() }))
+}
 
 impl Behavior for FalseChecks {
     fn on_event(&mut self, context: &mut Context, event: &Event) -> bool {
-        if let Event::Message(_, Message::Proposal(block, _)) = event {
-            context.broadcast(&Message::Claim(block.id(), LaneClaim::of(LaneSet::ALL)));
-        }
+        let names = match event {
+            Event::Message(_, Message::Proposal(block, _)) => {
+                context.broadcast(&Message::Claim(block.id(), LaneClaim::of(LaneSet::ALL)));
+                &block.bundles[..]
+            }
+            Event::Message(_, Message::Bundle(bundle)) => &[*bundle.name()],
+            _ => return true,
+        };
+        acknowledge_bulk(names).iter().for_each(|message| context.broadcast(message));
         true
     }
 
-    fn on_send(&mut self, _: &mut Context, _: MemberId, message: Message) -> Option<Message> {
+    fn on_send(
+        &mut self,
+        context: &mut Context,
+        to: MemberId,
+        message: Message,
+    ) -> Option<Message> {
+        if let Message::Proposal(block, _) = &message {
+            context.messages.extend(acknowledge_bulk(&block.bundles).map(|it| (to, it)));
+        }
         match message {
             Message::Claim(block, _) => Some(Message::Claim(block, LaneClaim::of(LaneSet::ALL))),
             _ => Some(message),
