@@ -298,7 +298,7 @@ impl Caller {
         let tree = self.safety.tree_mut();
         tree.insert(proposal.block.clone());
         // The caller vouches only for bundles that came over a member's link.
-        let linked = proposal.bundles.iter().filter(|it| it.name().lane.0 < 4);
+        let linked = proposal.bundles.iter().filter(|it| it.name().lane.member().0 < 4);
         let named = |name: &_| linked.clone().find(|bundle| bundle.name() == name);
         tree.fill(proposal.id(), named, proposal.inbox.as_ref());
     }
@@ -315,11 +315,13 @@ impl Caller {
                 2 => _ = safety.tree_mut().fill_relayed(id, &choices.recent(&proposal.bundles)?),
                 3 => _ = safety.authenticate(id),
                 4 => safety.accept_own_lanes(id),
-                5 => safety.on_claim(choices.member(), id, lanes),
+                5 if choices.one_in(2) => safety.on_claim(choices.member(), id, lanes),
+                5 => signers(choices).iter().for_each(|from| safety.on_acknowledgements(from, &proposal.block.bundles)),
                 _ => {
                     let bundles = safety.tree().get(&id)?.contents().bundles();
                     let bundles = bundles.filter(|it| lanes.contains(it.name().lane)).cloned();
                     let checked = Check::new(bundles.collect()).run(|_| !choices.one_in(2));
+                    safety.on_checked(&checked);
                     let findings = checked.findings();
                     safety.record_findings(id, |name| {
                         findings.iter().find(|it| it.name() == name).or(findings.first()).copied()

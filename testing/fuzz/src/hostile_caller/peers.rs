@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use larkspur_chain::{
-    Ballot, Block, BlockId, Bundle, ChainState, Contents, Cursor, Log, Rank, RecoveryNonce,
+    Ballot, Block, BlockId, Bundle, ChainState, Contents, Cursor, Lane, LaneKind, Log, Rank, RecoveryNonce,
     UncertifiedBatch, View, interleave,
 };
 use larkspur_proof::{
@@ -88,8 +88,9 @@ impl Peers {
             state.log_time_ms.saturating_add(1 + step_ms / 4 * u64::from(choices.below(4)));
         let log_time_ms = if choices.one_in(32) { choices.near(later_ms - 1) } else { later_ms };
         let bundles = Vec::from_iter((0..choices.below(3)).map(|nth| {
-            let lane = MemberId((nth + choices.below(2) * 2) % 4);
-            bundle(committee, lane, state.cursors[lane.index()], log_time_ms, choices)
+            let (pair, kind) = (choices.below(4), LaneKind::ALL);
+            let lane = Lane::of(MemberId((nth + pair * 2) % 4), kind[usize::from(pair / 2)]);
+            bundle(committee, lane, state.cursors[lane.index(4)], log_time_ms, choices)
         }));
         let inbox = choices.one_in(4).then(|| inbox(committee, &state, log_time_ms, choices));
         let names = Vec::from_iter(bundles.iter().map(|bundle| *bundle.name()));
@@ -187,13 +188,13 @@ pub fn transaction(committee: &Committee, log_time_ms: u64, choices: &mut Choice
 
 fn bundle(
     committee: &Committee,
-    lane: MemberId,
+    lane: Lane,
     at: Cursor,
     log_time_ms: u64,
     choices: &mut Choices,
 ) -> Arc<Bundle> {
     let transactions = [(); 2].map(|()| transaction(committee, log_time_ms, choices));
-    let lane = if choices.one_in(128) { MemberId(choices.below(255)) } else { lane };
+    let lane = if choices.one_in(128) { Lane(choices.below(255)) } else { lane };
     Arc::new(Bundle::new(lane, at, &transactions, |_| SIGNED))
 }
 
