@@ -69,8 +69,19 @@ impl Finding {
     }
 }
 
-/// A lane's part of a block is good once every bundle in it is known to be good, by this member's
-/// finding or by its `witnesses` (K5). It is bad once this member has found any bundle bad (K2).
+/// What this member knows of one bundle (K2): whether it is good, if its own `finding` or its
+/// `witnesses` say (K5).
+pub(crate) fn known(
+    name: &BundleRef,
+    finding: Option<Finding>,
+    witnesses: &Witnesses,
+) -> Option<bool> {
+    let found = finding.filter(|it| it.name == *name).map(|it| it.is_good);
+    found.or_else(|| witnesses.is_good(name).then_some(true))
+}
+
+/// A lane's part of a block is good once every bundle in it is known to be good, and bad once any is
+/// known not to be (K2).
 pub(crate) fn record(
     node: &mut Node,
     witnesses: &Witnesses,
@@ -79,11 +90,11 @@ pub(crate) fn record(
     let open = open_lanes(node);
     let (mut not_good, mut bad) = (LaneSet::default(), LaneSet::default());
     for name in node.block().bundles.iter().filter(|name| open.contains(name.lane)) {
-        let found_good = finding_of(name).filter(|it| it.name == *name).map(|it| it.is_good);
-        if !found_good.unwrap_or_else(|| witnesses.is_good(name)) {
+        let is_good = known(name, finding_of(name), witnesses);
+        if is_good != Some(true) {
             not_good.insert(name.lane);
         }
-        if found_good == Some(false) {
+        if is_good == Some(false) {
             bad.insert(name.lane);
         }
     }

@@ -1,6 +1,6 @@
-//! Which bulk bundles are known to have only valid signatures, before any block names them (K5).
+//! Which bulk bundles f+1 members have acknowledged, and so vouched for their signatures (K5).
 //!
-//! A member acknowledges a bulk bundle only once it knows that: it has checked the bundle, or f+1
+//! A member acknowledges a bulk bundle only once it knows that they are valid: it has checked the bundle, or f+1
 //! members have acknowledged it. So the first honest acknowledgement follows a check, and any f+1
 //! acknowledgements include an honest one.
 //!
@@ -25,7 +25,8 @@ pub struct Witnesses {
 struct BulkLane {
     /// How far the log has come. Nothing before it is kept.
     sequenced: Cursor,
-    /// At the bound the lowest name goes.
+    /// Those with f+1 acknowledgements. At the bound the lowest goes. An honest member has acknowledged
+    /// each, so nobody but the lane's own member can fill this.
     good: BTreeSet<BundleRef>,
     /// Who has acknowledged each of the other bundles, by its whole name.
     acknowledged_by: BTreeMap<BundleRef, MemberSet>,
@@ -47,7 +48,7 @@ impl Witnesses {
         witnesses
     }
 
-    /// Whether this is a bulk bundle whose clients' signatures are all known to be valid.
+    /// Whether this is a bulk bundle that f+1 members have acknowledged.
     pub fn is_good(&self, name: &BundleRef) -> bool {
         self.place_of(name).is_some_and(|place| self.lanes[place].good.contains(name))
     }
@@ -61,20 +62,18 @@ impl Witnesses {
         }
     }
 
-    /// Notes that this member's own check has found a bundle good.
-    pub fn add_checked(&mut self, name: &BundleRef) {
-        if let Some(place) = self.place_of(name) {
-            self.lanes[place].add_good(name);
-        }
-    }
-
     /// Forgets the bundles that the log has passed.
     pub fn forget_up_to(&mut self, state: &ChainState) {
         for (member, lane) in (0..).map(MemberId).zip(&mut self.lanes) {
             let sequenced = state.cursor(Lane::bulk(member)).unwrap_or_default();
             if std::mem::replace(&mut lane.sequenced, sequenced) != sequenced {
-                lane.good.retain(|name| name.cursor >= sequenced);
-                lane.acknowledged_by.retain(|name, _| name.cursor >= sequenced);
+                let first = BundleRef {
+                    lane: Lane::bulk(member),
+                    cursor: sequenced,
+                    ..BundleRef::default()
+                };
+                lane.good = lane.good.split_off(&first);
+                lane.acknowledged_by = lane.acknowledged_by.split_off(&first);
                 for said in &mut lane.said {
                     while said.pop_front_if(|name| name.cursor < sequenced).is_some() {}
                 }

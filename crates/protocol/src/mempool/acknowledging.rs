@@ -2,7 +2,7 @@
 
 use larkspur_chain::{BundleRef, Cursor, Lane};
 use larkspur_proof::MemberId;
-use larkspur_safety::Safety;
+use larkspur_safety::{Finding, Safety};
 
 use super::{Mempool, availability::Word, is_unsequenced, pool::PooledLane, sequenced};
 use crate::{
@@ -51,10 +51,16 @@ impl Mempool {
 
     /// Acknowledges the bulk bundles whose clients' signatures are known to be good (K5), in any order.
     /// Admission has checked its own.
-    pub fn acknowledge_bulk(&mut self, cx: &Context, safety: &Safety) {
+    pub fn acknowledge_bulk(
+        &mut self,
+        cx: &Context,
+        safety: &Safety,
+        finding: impl Fn(&BundleRef) -> Option<Finding>,
+    ) {
         for lane in cx.committee.ids().map(Lane::bulk) {
             let names = self.unacknowledged(cx, lane).map(|(bundle, _)| *bundle.name());
-            let good = names.filter(|name| lane.member() == cx.me || safety.is_known_good(name));
+            let good = names
+                .filter(|name| lane.member() == cx.me || safety.is_known_good(name, finding(name)));
             for name in Vec::from_iter(good) {
                 self.pool[lane].promise(name.cursor);
                 self.say(cx, Word::Acknowledgement, name);

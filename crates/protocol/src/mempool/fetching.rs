@@ -67,7 +67,7 @@ impl Mempool {
     /// its signature, and as a quorum has acknowledged it already, that helps no rival to a quorum.
     pub fn on_fetched(&mut self, cx: &Context, safety: &Safety, bundle: &Arc<Bundle>) {
         let lane = bundle.name().lane;
-        let is_good = !lane.is_bulk() || safety.is_known_good(bundle.name());
+        let is_good = !lane.is_bulk() || safety.is_known_good(bundle.name(), None);
         // In its own lane, a member's acknowledgement shows that it has sent the bundle to all (L5).
         if self.pool[lane].availability.keep(bundle) && lane.member() != cx.me && is_good {
             self.say(cx, Word::Acknowledgement, *bundle.name());

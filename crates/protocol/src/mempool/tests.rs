@@ -456,17 +456,15 @@ fn a_bulk_bundle_is_acknowledged_only_once_it_is_known_to_be_good() {
     mempool.verify(cx, safety);
     mempool.acknowledge(cx, safety, 200);
     let checked = Check::new(vec![mempool.bundle(&names[0]).unwrap().clone()]).run(|_| true);
-    let mut acknowledged_after = |news: &dyn Fn(&mut Safety)| {
-        news(safety);
-        mempool.acknowledge_bulk(cx, safety);
-        names.map(|name| mempool.holders(&name).contains(cx.me))
-    };
-    // Of seven members, three vouch for a bundle.
-    for (witness, is_enough) in [(4, false), (5, false), (6, true)] {
-        let says = |safety: &mut Safety| safety.on_acknowledgements(MemberId(witness), &names[1..]);
-        assert_eq!(acknowledged_after(&says), [false, is_enough]);
+    // Of seven members, three vouch for a bundle. Its own finding counts only for the bundle that it is of.
+    let found = Some(checked.findings()[0]);
+    for (witness, finding, acknowledged) in
+        [(4, None, [false, false]), (5, found, [true, false]), (6, None, [true, true])]
+    {
+        safety.on_acknowledgements(MemberId(witness), &names[1..]);
+        mempool.acknowledge_bulk(cx, safety, |_| finding);
+        assert_eq!(names.map(|name| mempool.holders(&name).contains(cx.me)), acknowledged);
     }
-    assert_eq!(acknowledged_after(&|safety| safety.on_checked(&checked)), [true, true]);
 }
 
 #[test]

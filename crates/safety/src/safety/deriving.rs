@@ -7,7 +7,7 @@ use larkspur_proof::{Header, Height, MemberId};
 
 use super::{Appended, Safety};
 use crate::{
-    Checked, Finding, Finished, Gap, Job, Node, Signer,
+    Finding, Finished, Gap, Job, Node, Signer,
     jobs::Underived,
     verdicts::{self, unrefuted_lanes},
 };
@@ -28,16 +28,10 @@ impl Safety {
         names.iter().for_each(|name| self.witnesses.add_acknowledgement(from, name));
     }
 
-    /// Notes the bulk bundles that one of this member's own checks has found good (K5).
-    pub fn on_checked(&mut self, checked: &Checked) {
-        let good = checked.findings().iter().filter(|finding| finding.is_good());
-        good.for_each(|finding| self.witnesses.add_checked(finding.name()));
-    }
-
-    /// Whether this is an unsequenced bulk bundle whose clients' signatures are known to be valid. A
-    /// member must acknowledge no other bulk bundle, but for those that it has made itself (K5).
-    pub fn is_known_good(&self, name: &BundleRef) -> bool {
-        self.witnesses.is_good(name)
+    /// Whether a bundle's clients' signatures are known to be valid, by this member's own `finding` or by
+    /// f+1 acknowledgements. A member must acknowledge no other bulk bundle, but for its own (K5).
+    pub fn is_known_good(&self, name: &BundleRef, finding: Option<Finding>) -> bool {
+        verdicts::known(name, finding, &self.witnesses) == Some(true)
     }
 
     /// Counts toward the verdicts of a complete block what this member's own checks have found in its

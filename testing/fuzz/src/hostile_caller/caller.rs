@@ -316,12 +316,13 @@ impl Caller {
                 3 => _ = safety.authenticate(id),
                 4 => safety.accept_own_lanes(id),
                 5 if choices.one_in(2) => safety.on_claim(choices.member(), id, lanes),
-                5 => signers(choices).iter().for_each(|from| safety.on_acknowledgements(from, &proposal.block.bundles)),
+                5 => signers(choices)
+                    .iter()
+                    .for_each(|from| safety.on_acknowledgements(from, &proposal.block.bundles)),
                 _ => {
                     let bundles = safety.tree().get(&id)?.contents().bundles();
                     let bundles = bundles.filter(|it| lanes.contains(it.name().lane)).cloned();
                     let checked = Check::new(bundles.collect()).run(|_| !choices.one_in(2));
-                    safety.on_checked(&checked);
                     let findings = checked.findings();
                     safety.record_findings(id, |name| {
                         findings.iter().find(|it| it.name() == name).or(findings.first()).copied()

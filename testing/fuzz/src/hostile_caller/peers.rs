@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use larkspur_chain::{
-    Ballot, Block, BlockId, Bundle, ChainState, Contents, Cursor, Lane, LaneKind, Log, Rank, RecoveryNonce,
-    UncertifiedBatch, View, interleave,
+    Ballot, Block, BlockId, Bundle, ChainState, Contents, Cursor, Lane, LaneKind, Log, Rank,
+    RecoveryNonce, UncertifiedBatch, View, interleave,
 };
 use larkspur_proof::{
     Batch, Certificate, CertifiedHeader, Committee, Digest, Height, Inbox, MemberId, MemberSet,
