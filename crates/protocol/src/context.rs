@@ -18,6 +18,7 @@ use crate::{
     peers::{Buckets, Peers},
     readiness::Readiness,
     scale::Scale,
+    sync::LogRate,
 };
 
 /// Holds nothing about blocks, views or the log.
@@ -32,6 +33,7 @@ pub struct Context {
     pub final_demand: FinalDemand,
     pub disk: SyncTimer,
     pub scale: Scale,
+    pub log_rate: LogRate,
     /// The round trip within which a quorum has lately answered. Byzantine members cannot lengthen it.
     pub round_trip_ms: u64,
     /// Whether the member has more to go by than disks that may all be old (R19).

@@ -163,7 +163,7 @@ messages! {
     38 => FinalWanted,
     /// "This epoch has closed, and I have left it" (N5).
     40 [CLOSING_BYTES] => Closed(proof: ClosingProof),
-    /// The manifest of the next bundle of the sender's bulk lane. No member sends this or the next six yet.
+    /// The manifest of the next bundle of the sender's bulk lane. No member sends this or the next yet.
     41 => Manifest(manifest: Arc<Manifest>),
     /// The manifest of a bundle that was asked for, and the block of the request.
     42 => FetchedManifest(block: Option<BlockId>, manifest: Arc<Manifest>),
@@ -221,7 +221,7 @@ impl Message {
     /// overtake the others. Each sort keeps its own order.
     pub fn is_urgent(&self, bytes: usize) -> bool {
         match self {
-            Self::Batch(_) => false,
+            Self::Batch(_) | Self::PartialBatch(_) => false,
             // A bundle that is fetched for a block is urgent, whatever its lane.
             Self::Bundle(bundle) | Self::FetchedBundle(None, bundle) => {
                 !bundle.name().lane.is_bulk()
@@ -229,6 +229,12 @@ impl Message {
             Self::Unacknowledged(lane, ..) => !lane.is_bulk(),
             _ => bytes <= Self::MAX_CONTROL_BYTES,
         }
+    }
+
+    /// Writes a [`Message::PartialBatch`] from that batch's encoding.
+    pub fn write_partial_batch(batch: &[u8], out: &mut Vec<u8>) {
+        out.push(43);
+        out.extend_from_slice(batch);
     }
 
     /// Writes a [`Message::Batch`] from the batch's own encoding, which saves hashing it.

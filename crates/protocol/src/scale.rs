@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 
 use larkspur_chain::BlockId;
-use larkspur_safety::{Appended, Safety};
+use larkspur_safety::Safety;
 
 use crate::{
     Load,
@@ -83,9 +83,8 @@ impl Growth {
 }
 
 impl Scale {
-    pub fn on_appended(&mut self, Appended { checkpoint, entries }: &Appended, now_ms: u64) {
-        let load = Load { transactions: entries.count() as usize, bytes: entries.bytes() };
-        self.add(Appending { now_ms, log_time_ms: checkpoint.state.log_time_ms }, load);
+    pub fn on_appended(&mut self, load: Load, log_time_ms: u64, now_ms: u64) {
+        self.add(Appending { now_ms, log_time_ms }, load);
     }
 
     fn add(&mut self, at: Appending, load: Load) {

@@ -2,8 +2,8 @@
 
 use std::iter;
 
-use larkspur_chain::Checkpoint;
-use larkspur_proof::{Entries, MemberId, Transaction, codec::Codec};
+use larkspur_chain::{BareEntries, Checkpoint};
+use larkspur_proof::{MemberId, Transaction, codec::Codec};
 use larkspur_safety::Safety;
 
 use super::{Mempool, lane::OwnLane, pass_own_bundles};
@@ -52,11 +52,11 @@ impl Mempool {
         &mut self,
         cx: &mut Context,
         safety: &Safety,
-        entries: &Entries,
+        entries: &BareEntries,
     ) {
         let Some(mut old) = self.old_lane.take() else { return };
         let batch = safety.last_certified().filter(|batch| batch.header().epoch == old.epoch);
-        let checkpoint = batch.and_then(|it| Checkpoint::from_bytes(it.checkpoint.clone()).ok());
+        let checkpoint = batch.and_then(|it| Checkpoint::from_bytes(it.checkpoint().clone()).ok());
         if let Some(Checkpoint { state, .. }) = checkpoint {
             pass_own_bundles(cx, safety, (&mut old.lanes, old.member), (&state, entries));
         }

@@ -332,7 +332,7 @@ impl Host {
                 coverage.note_if(bundle.name().lane.is_bulk(), Path::FetchedBulkBundle);
             }
             Message::FetchedInbox(_) => coverage.note(Path::FetchedRound),
-            Message::Batch(_) => coverage.note(Path::ServedBatch),
+            Message::Batch(_) | Message::PartialBatch(_) => coverage.note(Path::ServedBatch),
             _ => {}
         }
     }
