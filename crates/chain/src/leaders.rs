@@ -1,6 +1,6 @@
 //! The two schedules that nobody can influence: who leads a view, and the order of lanes in a block.
 
-use larkspur_proof::{Committee, Domain, Height, MemberId, codec::Codec};
+use larkspur_proof::{Committee, Digest, Domain, Height, MemberId, codec::Codec};
 
 use crate::{BundleRef, View};
 
@@ -11,10 +11,24 @@ const SHUFFLE: Domain = Domain::new("larkspur/lot/v1");
 /// heights agree on it, and Byzantine members seldom lead many views in a row.
 pub fn leader(committee: &Committee, view: View) -> MemberId {
     let size = committee.size() as u64;
-    let rotation = [committee.network().to_bytes(), (view.0 / size).to_bytes()].concat();
-    let key = |member: MemberId| (SHUFFLE.hash(&[&rotation[..], &[member.0]].concat()), member);
-    let mut keys: Vec<_> = committee.ids().map(key).collect();
-    keys.select_nth_unstable((view.0 % size) as usize).1.1
+    let mut lots = lots(committee, view.0 / size);
+    lots.select_nth_unstable((view.0 % size) as usize).1.1
+}
+
+/// Standing in (T12): the f members that lead a view, in this order, if its leader cannot. The order is
+/// new in each view, so no member inherits the views of several dead leaders in a row.
+pub fn stand_ins(committee: &Committee, view: View) -> Vec<MemberId> {
+    let (mut lots, leader) = (lots(committee, view.0), leader(committee, view));
+    lots.sort_unstable();
+    let others = lots.into_iter().map(|(_, member)| member).filter(|&member| member != leader);
+    others.take(committee.max_faulty()).collect()
+}
+
+/// Each member's lot in the draw of this number.
+fn lots(committee: &Committee, number: u64) -> Vec<(Digest, MemberId)> {
+    let draw = [committee.network().to_bytes(), number.to_bytes()].concat();
+    let lot = |member: MemberId| (SHUFFLE.hash(&[&draw[..], &[member.0]].concat()), member);
+    committee.ids().map(lot).collect()
 }
 
 /// The lane order (B2): a block lists every lane's first bundle, then every lane's second, and so

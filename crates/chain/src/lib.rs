@@ -8,7 +8,7 @@
 //! |---|---|---|
 //! | `rules.rs` | the protocol's version, and the constants that belong to it | |
 //! | `state.rs`, `contents.rs` | which blocks are valid | B1 to B7, L2, N1, N2 |
-//! | `leaders.rs` | who leads a view, and the order of lanes in a block | E1, B2 |
+//! | `leaders.rs` | who leads a view, and the order of lanes in a block | E1, T12, B2 |
 //! | `header_chain.rs` | which header may come next, for members, followers and the ledger alike | C5, G3 |
 //! | `slots.rs` | what a certified batch may hold, for followers and the ledger alike | G4, G5 |
 //! | `derive.rs`, `claims.rs` | what a block becomes | S1 to S6 |
@@ -69,7 +69,7 @@ pub use kept::Kept;
 pub use lane::{Lane, LaneKind};
 pub use lane_set::LaneSet;
 pub use larkspur_proof::{Rank, View};
-pub use leaders::{interleave, leader};
+pub use leaders::{interleave, leader, stand_ins};
 pub use load::Load;
 pub use log::Log;
 pub use manifest::Manifest;

@@ -69,6 +69,25 @@ impl Voter {
         self.endorsed.clear();
     }
 
+    /// Standing in (T12): takes the view's blocks from `member` from now on, and those that it has sent.
+    pub fn follow(
+        &mut self,
+        cx: &Context,
+        safety: &mut Safety,
+        fetcher: &Fetcher,
+        member: MemberId,
+    ) {
+        self.leader = member;
+        self.proposals.clear();
+        let sent = std::mem::take(self.early.of(member));
+        for block in sent.into_iter().rev() {
+            match block.view > self.view {
+                true => self.set_aside(member, block),
+                false => self.accept(cx, safety, fetcher, block),
+            }
+        }
+    }
+
     /// The blocks of this view to gather and vote for, with their ancestors.
     pub fn tips(&mut self, safety: &Safety) -> Vec<BlockId> {
         let sequenced = safety.tree().height();
@@ -147,7 +166,8 @@ impl Voter {
         }
     }
 
-    /// Keeps a block that its leader proposed before its view had begun (E3).
+    /// Keeps a block that its leader proposed before its view had begun (E3), or one of a member
+    /// that may yet stand in (T12).
     pub fn set_aside(&mut self, from: MemberId, block: Arc<Block>) {
         self.early.push(from, block);
     }

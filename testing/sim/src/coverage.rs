@@ -25,6 +25,8 @@ listed! {
     Path {
         /// A view ended by a TC.
         Tc,
+        /// A member proposed in another's view.
+        StandIn,
         /// A batch was certified through a later one.
         Voucher,
         /// A member answered its clients with an early certificate.
