@@ -44,7 +44,8 @@ pub struct Summary {
 }
 
 impl Campaign {
-    /// Plays the [`Scenario::draw`] of each seed, and then of [`Scenario::STAGED_SEEDS`].
+    /// Plays the [`Scenario::draw`] of each seed, and then of [`Scenario::STAGED_SEEDS`]. Two seeds in
+    /// five are replaced by their counterparts in [`Scenario::BULK_SEEDS`].
     pub fn run(&self) -> Summary {
         self.run_in_order(self.seeds.clone())
     }
@@ -60,6 +61,8 @@ impl Campaign {
     }
 
     fn run_in_order(&self, seeds: impl Iterator<Item = u64> + Send) -> Summary {
+        let bulk = Scenario::BULK_SEEDS.start;
+        let seeds = seeds.map(|seed| if seed < bulk && seed % 5 < 2 { bulk + seed } else { seed });
         let seeds = Mutex::new(seeds.chain(Scenario::STAGED_SEEDS));
         let summary = Mutex::new(Summary::default());
         let work = || {

@@ -129,7 +129,7 @@ impl Behavior for ScarceBundles {
         self.view = (status.view, status.leader);
         let cursor = self.next.map_or_else(|| context.new_incarnation(0), |(cursor, _)| cursor);
         let oldest = self.unacknowledged.max(Cursor { sequence: 0, ..cursor });
-        if cursor.sequence >= oldest.sequence + UNACKNOWLEDGED_BUNDLES {
+        if cursor.sequence >= oldest.sequence.saturating_add(UNACKNOWLEDGED_BUNDLES) {
             return;
         }
         self.next = Some((cursor.next(), context.unix_ms));

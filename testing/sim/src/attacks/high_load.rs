@@ -53,7 +53,8 @@ impl<B: Behavior> Behavior for AfterHighLoad<B> {
         let mut cursor = self.next.unwrap_or_else(|| context.new_incarnation(0));
         let oldest = self.unacknowledged.max(Cursor { sequence: 0, ..cursor });
         let count = TICK_BUNDLES.div_ceil(context.attackers().len()) as u64;
-        let end = (cursor.sequence + count).min(oldest.sequence + UNACKNOWLEDGED_TICKS * count);
+        let end = (cursor.sequence + count)
+            .min(oldest.sequence.saturating_add(UNACKNOWLEDGED_TICKS * count));
         while cursor.sequence < end {
             let bundle = context.bundle(cursor, LARGE_BYTES);
             context.broadcast(&Message::Bundle(bundle));
