@@ -221,13 +221,6 @@ impl Pool {
         async { result.await.expect("a panic ends the process") }
     }
 
-    /// How many more jobs of this kind would begin at once.
-    pub(crate) fn free_threads(&self, work: Work) -> usize {
-        let (state, sizing) = (self.shared().state.lock(), &self.shared().sizing);
-        let free = state.free_threads(work, sizing).min(state.idle[work.priority() as usize].len());
-        free.saturating_sub(state.queues[work as usize].len())
-    }
-
     /// Whether every part passes `test`. A job calls this to share its work with other threads. It
     /// takes the parts that they have not begun, so it never waits for a thread to become free.
     pub(crate) fn all<T: Send + 'static>(

@@ -4,7 +4,10 @@
 use std::sync::Arc;
 
 use larkspur_proof::Transaction;
-use larkspur_protocol::{Check, Event, Job, JobKind, batch_check};
+use larkspur_protocol::{
+    Check, Event, Job, JobKind,
+    batch_check::{self, Library},
+};
 use tokio::sync::mpsc;
 
 use crate::{
@@ -12,12 +15,6 @@ use crate::{
     metrics::Metrics,
     pool::{Pool, Work},
 };
-
-/// Signatures are checked in groups of up to this many. Larger ones save little.
-const LARGEST_GROUP: usize = 4_096;
-/// A block may be waiting, so a check is spread over idle threads, in groups of at least this many.
-/// Each signature then costs up to a quarter more.
-const SMALLEST_GROUP: usize = 1_024;
 
 /// The replica has one job of each kind under way at most, and a few checks, which bounds the queues.
 pub struct Workers {
@@ -48,10 +45,8 @@ impl Workers {
         self.metrics.signatures_checked.inc_by(check.transactions() as u64);
         let (inputs, pool) = (self.inputs.clone(), self.pool.clone());
         self.pool.spawn(Work::Check, move || {
-            let signatures = check.transactions();
             let checked = check.run(|all| are_well_signed(&pool, &all));
             _ = inputs.blocking_send(Event::Checked(checked).into());
-            release_pages(signatures);
         });
     }
 
@@ -63,28 +58,27 @@ impl Workers {
     }
 }
 
-/// The allocator keeps an empty page of every size that a thread has used, which is several MiB for
-/// each checker. After a check that is long enough to hide the cost, other threads may have them.
-fn release_pages(signatures: usize) {
-    if signatures >= SMALLEST_GROUP {
-        mimalloc::collect(false);
+/// A verdict waits for each check, so it is shared among threads in parts that take about 5 ms: this many
+/// signatures, or up to twice as many. Parts of 2,048 would save up to a tenth of the CPU time.
+fn least_part(library: Library) -> usize {
+    match library {
+        Library::Commonware => 1_024,
+        Library::Zebra => 384,
     }
-}
-
-fn groups(signatures: usize, threads: usize) -> usize {
-    signatures.div_ceil(LARGEST_GROUP).max(threads.min(signatures / SMALLEST_GROUP))
 }
 
 fn are_well_signed(pool: &Pool, all: &[&Transaction]) -> bool {
-    let groups = groups(all.len(), 1 + pool.free_threads(Work::Check));
-    if groups <= 1 {
+    let parts = all.len() / least_part(Library::best());
+    if parts == 0 {
         return batch_check::transactions(all.iter().copied(), &mut rand::rng());
     }
-    let groups = all.chunks(all.len().div_ceil(groups));
-    let groups = groups.map(|group| group.iter().copied().cloned().collect()).collect();
-    pool.all(Work::Check, groups, |group: Vec<Transaction>| {
-        let is_good = batch_check::transactions(&group, &mut rand::rng());
-        release_pages(group.len());
+    let parts = all.chunks(all.len().div_ceil(parts));
+    let parts = parts.map(|part| part.iter().copied().cloned().collect()).collect();
+    pool.all(Work::Check, parts, |part: Vec<Transaction>| {
+        let is_good = batch_check::transactions(&part, &mut rand::rng());
+        // The allocator keeps an empty page of every size that a thread has used, which is several MiB
+        // for each checker. A part is long enough to hide the cost of giving them to other threads.
+        mimalloc::collect(false);
         is_good
     })
 }
@@ -103,18 +97,12 @@ mod tests {
         bytes[signature + 40] ^= 1;
         let bad = Transaction::from_bytes(bytes).unwrap();
         let pool = crate::pool::tests::pool(4);
-        let all = vec![&good; 2 * LARGEST_GROUP + 2];
+        let all = vec![&good; 4_098];
         assert!(are_well_signed(&pool, &all));
-        for at in [0, LARGEST_GROUP + 1, all.len() - 1] {
+        for at in [0, 2_049, all.len() - 1] {
             let mut all = all.clone();
             all[at] = &bad;
             assert!(!are_well_signed(&pool, &all), "at {at}");
         }
-    }
-
-    #[test]
-    fn groups_are_as_large_as_they_may_be_unless_threads_are_idle() {
-        assert_eq!([1, 2_047, 4_096, 4_097].map(|it| groups(it, 1)), [1, 1, 1, 2]);
-        assert_eq!([1, 2_047, 4_096, 30_000].map(|it| groups(it, 6)), [1, 1, 4, 8]);
     }
 }

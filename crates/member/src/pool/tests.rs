@@ -29,7 +29,8 @@ fn no_other_work_waits_for_checks_or_for_whole_batches() {
     for cores in [1, 2, 4, 8, 64] {
         let pool = pool(cores);
         let _busy = [Work::Check, Work::DecodeBulk, Work::Index].map(|it| occupy(&pool, it));
-        assert_eq!(pool.free_threads(Work::Check), 0);
+        let shared = pool.shared();
+        assert_eq!(shared.state.lock().free_threads(Work::Check, &shared.sizing), 0);
         for work in [Work::Derive, Work::Decode, Work::Admission] {
             assert_eq!(block_on(pool.run(work, move || work)), work);
         }
