@@ -10,7 +10,7 @@ use larkspur_chain::{Bundle, BundleRef, Lane, Load};
 use larkspur_proof::Committee;
 
 use super::{
-    WORTH_A_GROUP,
+    GROUP, WORTH_A_GROUP,
     rows::{Role, Rows},
 };
 use crate::{context::Context, mempool::Mempool};
@@ -77,17 +77,18 @@ impl BulkQueue {
         }
         let owed = all.iter().filter(|it| it.is_owed);
         self.oldest_ms = owed.clone().map(|it| it.arrived_ms).min();
-        let is_large = !owed.map(|it| it.bundle.load()).sum::<Load>().fits(WORTH_A_GROUP);
+        let mut load = owed.map(|it| it.bundle.load()).sum::<Load>();
+        let is_large = !load.fits(WORTH_A_GROUP);
         if is_running && !is_large {
             return (Vec::new(), false);
         }
         let has_queue = self.oldest_ms.is_some_and(|at_ms| cx.clock.now_ms > at_ms + cx.tick_ms());
-        let mut room = if is_large || has_queue { Load::default() } else { WORTH_A_GROUP };
         all.sort_by_key(|it| (!it.is_owed, it.turn, it.due_ms));
+        // What it only offers may fill up one group.
         all.retain(|it| {
-            let fits = it.bundle.load().fits(room);
-            if fits && !it.is_owed {
-                room -= it.bundle.load();
+            let fits = !it.is_owed && !has_queue && (load + it.bundle.load()).fits(GROUP);
+            if fits {
+                load += it.bundle.load();
             }
             it.is_owed || fits
         });
