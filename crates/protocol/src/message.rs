@@ -179,6 +179,8 @@ messages! {
     47 [LARGE_BYTES] => Part(height: Height, part: WholePart),
     /// "Only these members get the payloads of my bulk lane." No member uses that lane yet.
     50 => Holders(holders: MemberSet),
+    /// To the leader: "These bulk bundles have come from their own members" (L13).
+    51 => Receipts(bundles: Vec<BundleRef>),
 }
 
 impl From<VotingMessage> for Message {

@@ -37,6 +37,7 @@ impl Urgency {
                 Message::Claim(block, _) => Self::IfVerdictsAreIn(*block),
                 Message::EarlyShare(rank, ..) => Self::IfEarlyQuorum(rank.height),
                 Message::Acknowledgements(_)
+                | Message::Receipts(_)
                 | Message::OrderVote(_)
                 | Message::Committed(_)
                 | Message::Share(..)

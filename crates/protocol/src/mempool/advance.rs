@@ -4,61 +4,111 @@
 //! member has its own limit, and loses it only by its own bundles, so Byzantine members cannot use up
 //! what honest ones are allowed.
 
-use larkspur_chain::BundleRef;
-use larkspur_proof::{MemberId, MemberSet};
+use larkspur_chain::{BundleRef, Lane, Load};
+use larkspur_proof::{Committee, MemberId, MemberSet};
 
-use super::pool::Pool;
+use super::pool::{Pool, PooledLane};
 use crate::context::Context;
 
 /// Requests for a lane's bundles count together if they come within this time of the first. It is also
 /// how long a lane loses its advance the first time, as an honest member's link can stall too.
 const SHORT_PAUSE_MS: u64 = 2_000;
 
-/// A bulk lane leaves one part in this many of the advance for its member's light lane.
-const LIGHT_RESERVE_PARTS: usize = 4;
+/// A bulk lane has a queue if a bundle is not available this many round trips and a tick after it came.
+/// That is less than a lane that uses all its credit has (L6).
+const QUEUE_ROUND_TRIPS: u64 = 3;
+/// Or this long, if that is longer. On short round trips the checks take most of the time.
+const LEAST_QUEUE_MS: u64 = 150;
+/// A bulk lane may always have this many full bundles unchecked in the chain, which is its first credit (L6).
+const LEAST_UNCHECKED_BUNDLES: usize = 2;
 
-/// What a leader may still put at risk of each member's bundles.
+/// What a leader may still propose of each member's bundles that are not available.
 pub struct Advances {
+    me: MemberId,
     max_faulty: usize,
-    light_reserve_bytes: usize,
+    quorum: usize,
     /// By member.
-    left_bytes: Vec<usize>,
+    left: Vec<Advance>,
+    /// By member: what its bulk lane leaves for its light one.
+    reserved_bytes: Vec<usize>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Advance {
+    /// What the leader may have to serve to each voter, of both lanes.
+    pub risk_bytes: usize,
+    /// How much of the bulk lane the chain may hold that may be unchecked.
+    pub unchecked_bytes: usize,
+    /// Whether the bulk lane has a queue. Light bundles would wait for that if it were in the chain. So the
+    /// lane then has only a small advance, and leaves a quarter of `risk_bytes` for the light lane.
+    pub has_queue: bool,
 }
 
 impl Advances {
-    /// f members together get half of a full block. At its least, twenty copies of that take 170 ms on a
-    /// link of 1 Gbit/s, which the deadline allows for.
-    pub fn full(cx: &Context) -> Self {
-        let max_faulty = cx.committee.max_faulty();
-        Self::new(cx.committee.size(), max_faulty, cx.optimistic_bytes() / max_faulty.max(1))
+    /// f members together may put half of a full block at risk. At its least, twenty copies of that take
+    /// 170 ms on a link of 1 Gbit/s, which the deadline allows for. A bulk lane may have unchecked only
+    /// what it has lately added to the log in half of a deadline.
+    pub fn full(cx: &Context, pool: &Pool) -> Self {
+        let now_ms = cx.clock.now_ms;
+        let queue_ms = LEAST_QUEUE_MS.max(QUEUE_ROUND_TRIPS * cx.round_trip_ms) + cx.tick_ms();
+        let advance = |bulk: &PooledLane| Advance {
+            risk_bytes: cx.optimistic_bytes() / cx.committee.max_faulty().max(1),
+            unchecked_bytes: LEAST_UNCHECKED_BUNDLES * Load::BUNDLE_LIMIT.bytes
+                + bulk.growth.peak(now_ms).bytes,
+            has_queue: bulk.unavailable().any(|it| it.arrived_ms + queue_ms < now_ms),
+        };
+        let advances = cx.committee.ids().map(|member| advance(&pool[Lane::bulk(member)]));
+        Self::new(&cx.committee, cx.me, advances.collect())
     }
 
-    pub fn new(size: usize, max_faulty: usize, bytes: usize) -> Self {
-        let light_reserve_bytes = bytes / LIGHT_RESERVE_PARTS;
-        Self { max_faulty, light_reserve_bytes, left_bytes: vec![bytes; size] }
+    pub fn new(committee: &Committee, me: MemberId, left: Vec<Advance>) -> Self {
+        let reserve = |it: &Advance| if it.has_queue { it.risk_bytes / 4 } else { 0 };
+        let reserved_bytes = left.iter().map(reserve).collect();
+        Self {
+            me,
+            max_faulty: committee.max_faulty(),
+            quorum: committee.quorum(),
+            left,
+            reserved_bytes,
+        }
     }
 
     pub fn allow(&self, pool: &Pool, name: &BundleRef) -> bool {
-        let reserved = if name.lane.is_bulk() { self.light_reserve_bytes } else { 0 };
-        let left_bytes = self.left_bytes[name.lane.member().index()].saturating_sub(reserved);
-        self.at_risk_bytes(pool, name) <= left_bytes
+        let member = name.lane.member().index();
+        let reserved_bytes = if name.lane.is_bulk() { self.reserved_bytes[member] } else { 0 };
+        let (risk_bytes, unchecked_bytes) = self.cost(pool, name);
+        risk_bytes <= self.left[member].risk_bytes.saturating_sub(reserved_bytes)
+            && unchecked_bytes <= self.left[member].unchecked_bytes
     }
 
     /// Counts a bundle of a block that is not in the log yet.
     pub fn take(&mut self, pool: &Pool, name: &BundleRef) {
-        let (index, bytes) = (name.lane.member().index(), self.at_risk_bytes(pool, name));
-        self.left_bytes[index] = self.left_bytes[index].saturating_sub(bytes);
+        let (risk_bytes, unchecked_bytes) = self.cost(pool, name);
+        let left = &mut self.left[name.lane.member().index()];
+        left.risk_bytes = left.risk_bytes.saturating_sub(risk_bytes);
+        left.unchecked_bytes = left.unchecked_bytes.saturating_sub(unchecked_bytes);
     }
 
-    /// How much of a bundle the leader may have to serve to each voter. It shares that with the other
-    /// holders, of which f may be lying. A bulk bundle may also wait in a long queue at the voters that
-    /// have yet to acknowledge it, so more than a few holders do not make it count for less.
-    fn at_risk_bytes(&self, pool: &Pool, name: &BundleRef) -> usize {
-        let availability = &pool[name.lane].availability;
-        let holders = availability.tally(name).map_or(0, |tally| tally.acknowledged.len());
-        let most = if name.lane.is_bulk() { 1 + self.max_faulty / 3 } else { usize::MAX };
-        let honest = holders.saturating_sub(self.max_faulty).clamp(1, most);
-        if availability.is_available(name) { 0 } else { name.load.bytes.div_ceil(honest) }
+    /// How much of a bundle the leader may have to serve to each voter, and how much may be unchecked.
+    /// It shares the serving with the other holders, of which f may be lying. Of a lane with a queue it
+    /// counts only a few holders and no receipts, as the other voters may have to wait long for the bundle.
+    fn cost(&self, pool: &Pool, name: &BundleRef) -> (usize, usize) {
+        let (lane, bytes) = (&pool[name.lane], name.load.bytes);
+        if lane.availability.is_available(name) {
+            return (0, 0);
+        }
+        let mut holders =
+            lane.availability.tally(name).map_or(MemberSet::default(), |it| it.acknowledged);
+        holders.insert(self.me);
+        let honest = |holders: MemberSet| holders.len().saturating_sub(self.max_faulty).max(1);
+        if !name.lane.is_bulk() {
+            return (bytes.div_ceil(honest(holders)), 0);
+        }
+        if self.left[name.lane.member().index()].has_queue {
+            return (bytes.div_ceil(honest(holders).min(1 + self.max_faulty / 3)), bytes);
+        }
+        let holders = MemberSet(holders.0 | lane.receipts(name).0);
+        (if holders.len() >= self.quorum { 0 } else { bytes.div_ceil(honest(holders)) }, bytes)
     }
 }
 

@@ -6,7 +6,7 @@ use std::{
 };
 
 use larkspur_chain::{Bundle, BundleRef, Cursor, Lane, Load};
-use larkspur_proof::{Committee, MemberId};
+use larkspur_proof::{Committee, MemberId, MemberSet};
 
 use super::{
     advance::Shortage,
@@ -99,6 +99,23 @@ impl PooledLane {
         held.min_by_key(|it| it.bundle.name().cursor)
     }
 
+    /// The bundles that are here, and are not available yet.
+    pub fn unavailable(&self) -> impl Iterator<Item = &Held> {
+        let held = self.acknowledged.iter().chain(self.waiting.iter());
+        held.filter(|it| !self.availability.is_available(it.bundle.name()))
+    }
+
+    /// Counts a member's receipt (L13) if the bundle is here, and says whether it is.
+    pub fn add_receipt(&mut self, member: MemberId, name: &BundleRef) -> bool {
+        let held = self.acknowledged.get_mut(name).or_else(|| self.waiting.get_mut(name));
+        held.map(|it| it.receipts.insert(member)).is_some()
+    }
+
+    pub fn receipts(&self, name: &BundleRef) -> MemberSet {
+        let held = self.acknowledged.get(name).or_else(|| self.waiting.get(name));
+        held.map_or(MemberSet::default(), |it| it.receipts)
+    }
+
     /// When an acknowledged bundle arrived.
     pub fn arrived_ms(&self, name: &BundleRef) -> Option<u64> {
         self.acknowledged.get(name).map(|held| held.arrived_ms)
@@ -150,7 +167,7 @@ impl Pool {
         // Its member has restarted, and nobody is waiting for the old incarnation any more.
         waiting.drop_while(|at| at.incarnation != cursor.incarnation);
         if acknowledged.at(cursor).is_none() {
-            waiting.insert(Held { bundle, arrived_ms: now_ms });
+            waiting.insert(Held { bundle, arrived_ms: now_ms, receipts: MemberSet::default() });
         }
         while !waiting.load().fits(*limit) || waiting.len() > Queue::MAX_BUNDLES {
             waiting.pop_oldest();

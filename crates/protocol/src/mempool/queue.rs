@@ -3,12 +3,15 @@
 use std::{collections::BTreeMap, ops::RangeBounds, sync::Arc};
 
 use larkspur_chain::{Bundle, BundleRef, Cursor, Load};
+use larkspur_proof::MemberSet;
 
 use crate::limits::LANE_BUNDLES;
 
 pub struct Held {
     pub bundle: Arc<Bundle>,
     pub arrived_ms: u64,
+    /// Who has told this member, as the leader, that it has the bundle too (L13).
+    pub receipts: MemberSet,
 }
 
 /// Bundles by cursor.
@@ -36,6 +39,10 @@ impl Queue {
 
     pub fn get(&self, name: &BundleRef) -> Option<&Held> {
         self.at(name.cursor).filter(|held| held.bundle.name() == name)
+    }
+
+    pub fn get_mut(&mut self, name: &BundleRef) -> Option<&mut Held> {
+        self.bundles.get_mut(&name.cursor).filter(|held| held.bundle.name() == name)
     }
 
     pub fn first_from(&self, cursor: Cursor) -> Option<&Held> {

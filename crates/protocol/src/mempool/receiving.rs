@@ -21,6 +21,9 @@ impl Mempool {
         from: MemberId,
         bundle: Arc<Bundle>,
     ) {
+        if bundle.name().lane == Lane::bulk(from) {
+            self.receipts.on_arrival(*bundle.name(), cx.clock.now_ms);
+        }
         self.unverified.push(Arrival { from, bundle, at_ms: cx.clock.now_ms });
         if self.unverified.is_full() {
             self.verify(cx, safety);

@@ -6,7 +6,7 @@ use larkspur_chain::{Bundle, BundleRef, Cursor, Lane, Load};
 use larkspur_proof::{MemberId, MemberSet, Signature, fixtures::Fixture};
 
 use super::{
-    advance::Advances,
+    advance::{Advance, Advances},
     availability::{Availability, Word},
     pool::Pool,
     selection::Selector,
@@ -24,6 +24,8 @@ pub struct Scene {
     /// Without punctual members, no bundle is scarce.
     pub punctual: MemberSet,
     pub budget_bytes: usize,
+    pub unchecked_bytes: usize,
+    pub has_queue: bool,
 }
 
 impl Scene {
@@ -35,6 +37,8 @@ impl Scene {
             selector: Selector::default(),
             punctual: MemberSet::default(),
             budget_bytes: 0,
+            unchecked_bytes: usize::MAX,
+            has_queue: false,
         }
     }
 
@@ -71,7 +75,9 @@ impl Scene {
         cursors: &[Cursor],
         optimistic_bytes: usize,
     ) -> Vec<BundleRef> {
-        let advances = Advances::new(SIZE, self.fixture.committee.max_faulty(), optimistic_bytes);
+        let (unchecked_bytes, has_queue) = (self.unchecked_bytes, self.has_queue);
+        let advance = Advance { risk_bytes: optimistic_bytes, unchecked_bytes, has_queue };
+        let advances = Advances::new(&self.fixture.committee, LANE, vec![advance; SIZE]);
         let budgets = Budgets::new(self.punctual, vec![self.budget_bytes; 2 * SIZE]);
         self.selector
             .select((&self.pool, cursors), (Load::BASE_BLOCK, advances, budgets), 0)

@@ -69,12 +69,27 @@ fn a_bundle_takes_less_of_a_leaders_optimism_the_more_honest_members_must_hold_i
 }
 
 #[test]
-fn a_bulk_bundle_needs_no_acknowledgement_to_use_the_advance_but_leaves_a_quarter_of_it() {
-    // Beyond f+1+f/3 acknowledgements, it counts for no less.
-    for (acknowledged, parts) in [(0, 1), (11, 1), (12, 2), (14, 4), (20, 4)] {
+fn a_bulk_bundle_takes_less_of_the_advance_the_more_receipts_it_has_and_none_with_a_quorums() {
+    for (receipts, parts) in [(0, 1), (11, 1), (12, 2), (20, 10), (21, usize::MAX)] {
         let mut scene = Scene::new();
         let name = scene.arrive(Lane::bulk(LANE), (1, 0), 60);
+        (0..receipts)
+            .for_each(|member| _ = scene.pool[name.lane].add_receipt(MemberId(member), &name));
+        let least = (0..).find(|&bytes| scene.proposed(bytes) == [name]);
+        assert_eq!(least, Some(name.load.bytes / parts), "{receipts}");
+        scene.unchecked_bytes = name.load.bytes - 1;
+        assert_eq!(scene.proposed(usize::MAX), [], "it may be unchecked");
+    }
+}
+
+#[test]
+fn a_bulk_lane_with_a_queue_counts_no_receipts_and_few_holders_and_leaves_a_quarter() {
+    for (acknowledged, parts) in [(0, 1), (11, 1), (12, 2), (14, 4), (20, 4)] {
+        let mut scene = Scene::new();
+        scene.has_queue = true;
+        let name = scene.arrive(Lane::bulk(LANE), (1, 0), 60);
         scene.say(acknowledged, Word::Acknowledgement, name);
+        (0..31).for_each(|member| _ = scene.pool[name.lane].add_receipt(MemberId(member), &name));
         let needed_bytes = name.load.bytes / parts * 4 / 3;
         let proposed = [needed_bytes - 4, needed_bytes].map(|bytes| scene.proposed(bytes));
         assert_eq!(proposed, [vec![], vec![name]], "{acknowledged}");
@@ -87,8 +102,8 @@ fn a_members_two_lanes_share_its_advance_and_the_light_one_goes_first() {
     let [bulk, light] =
         [Lane::bulk(LANE), Lane::light(LANE)].map(|it| scene.arrive(it, (1, 0), 10));
     scene.acknowledge(Load::BLOCK_LIMIT);
-    assert_eq!(scene.proposed(2 * light.load.bytes), [light]);
-    assert_eq!(scene.proposed(3 * light.load.bytes), [light, bulk]);
+    assert_eq!(scene.proposed(light.load.bytes), [light]);
+    assert_eq!(scene.proposed(2 * light.load.bytes), [light, bulk]);
 }
 
 /// Every light lane has more than its share waiting, in small bundles.
