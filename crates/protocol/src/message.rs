@@ -273,11 +273,9 @@ pub struct Acknowledgements {
     pub manifests: Vec<BundleRef>,
     /// "A quorum acknowledged these half a deadline ago, and they are not committed" (L5).
     pub overdue: Vec<BundleRef>,
-    /// How long work waits for the sender's CPU or disk (L6).
-    pub queue_ms: u64,
 }
 
-codec_of_fields!(Acknowledgements { held, manifests, overdue, queue_ms });
+codec_of_fields!(Acknowledgements { held, manifests, overdue });
 
 impl Acknowledgements {
     /// The most names in either list, so that the message is small.

@@ -106,12 +106,7 @@ impl Flooder {
         match number % 5 {
             _ if number.is_multiple_of(100) => {
                 let (held, overdue) = (self.made_up_names(), self.made_up_names());
-                Message::Acknowledgements(Acknowledgements {
-                    held,
-                    overdue,
-                    queue_ms: 0,
-                    manifests: Vec::new(),
-                })
+                Message::Acknowledgements(Acknowledgements { held, overdue, manifests: Vec::new() })
             }
             0 => Message::Ping,
             1 => Message::Complaint(Default::default()),

@@ -1,8 +1,8 @@
 //! Which of a member's two lanes each flow uses (L6).
 //!
 //! A flow uses the light lane while that has room, whatever the size of its transactions. When the flows
-//! there want more than the room, the heaviest move to the bulk lane. Each returns after a second in which
-//! it would have fitted. Lanes are ordered independently, so a flow that moves first pauses until all
+//! there want more than the room, the heaviest move to the bulk lane. Each returns when it has nothing in
+//! flight, or after 5 s in which it would have fitted. Lanes are ordered independently, so a flow that moves first pauses until all
 //! that it has in its old lane is sequenced, and thereby keeps its order (L2).
 
 use std::{cmp::Reverse, collections::BTreeMap, num::NonZero};
@@ -11,7 +11,7 @@ use super::{Flow, cost};
 use crate::{LaneKind, Load};
 
 /// Each move costs the flow a pause, so it returns only when it has been light for this long.
-const RETURN_MS: u64 = 1_000;
+const RETURN_MS: u64 = 5_000;
 
 struct Placement {
     weight: NonZero<u16>,

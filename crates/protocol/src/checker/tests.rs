@@ -46,7 +46,7 @@ impl Scene {
         let Member { cx, safety, mempool, .. } = &mut self.member;
         self.checker.prune(safety.tree(), mempool);
         self.checker.step(cx, safety, mempool);
-        mempool.acknowledge_bulk(cx, safety, |name| self.checker.finding(name));
+        mempool.acknowledge_bulk(cx, safety, None, |name| self.checker.finding(name));
         let before = self.running.len();
         self.running.extend(cx.outbox.take().into_iter().filter_map(|action| match action {
             Action::Check(check) => Some(check),

@@ -1,6 +1,6 @@
 //! What members tell each other about bundles: acknowledgements (L4) and reports (L5).
 
-use larkspur_chain::{BundleRef, Cursor, Lane};
+use larkspur_chain::{BlockId, BundleRef, Cursor, Lane};
 use larkspur_proof::MemberId;
 use larkspur_safety::{Finding, Safety};
 
@@ -50,20 +50,33 @@ impl Mempool {
     }
 
     /// Acknowledges the bulk bundles whose clients' signatures are known to be good (K5), in any order.
-    /// Admission has checked its own.
+    /// Admission has checked its own. While its jobs have no time (L6), it acknowledges only those, and
+    /// what the chain that ends with the `newest` block names, whose verdicts others may wait for.
     pub fn acknowledge_bulk(
         &mut self,
         cx: &Context,
         safety: &Safety,
+        newest: Option<BlockId>,
         finding: impl Fn(&BundleRef) -> Option<Finding>,
     ) {
+        let proposed = newest.and_then(|id| safety.tree().state(&id));
+        let proposed = proposed.unwrap_or(safety.committed_state());
+        let mut good = Vec::new();
         for lane in cx.committee.ids().map(Lane::bulk) {
             let names = self.unacknowledged(cx, lane).map(|(bundle, _)| *bundle.name());
-            let good = names
+            let names = names
                 .filter(|name| lane.member() == cx.me || safety.is_known_good(name, finding(name)));
-            for name in Vec::from_iter(good) {
-                self.pool[lane].promise(name.cursor);
+            // The lanes take turns, from the one that was served longest ago.
+            good.extend(names.enumerate().map(|(nth, it)| (nth, self.pool[lane].promised_ms, it)));
+        }
+        good.sort_unstable();
+        for (.., name) in good {
+            let is_named = Some(name.cursor) < proposed.cursor(name.lane);
+            if name.lane.member() == cx.me || is_named || self.flow_control.has_capacity() {
+                self.pool[name.lane].promise(name.cursor, cx.clock.now_ms);
                 self.say(cx, Word::Acknowledgement, name);
+            } else {
+                cx.clock.wake_in(cx.linger_ms().max(1));
             }
         }
     }
@@ -83,20 +96,29 @@ impl Mempool {
         if self.pool[name.lane].availability.add(cx.me, word, name, now_ms) {
             let (unsent, _) = self.unsent.get_or_insert((Acknowledgements::default(), now_ms));
             match word {
-                Word::Acknowledgement => unsent.held.push(name),
+                Word::Acknowledgement => {
+                    self.flow_control.on_promised(name.load);
+                    unsent.held.push(name);
+                }
                 Word::Report => unsent.overdue.push(name),
             }
         }
     }
 
-    /// Sends that with the next broadcast, or alone after a tick. Bulk bundles are not ordered without it, so
-    /// it only lingers if it names one. It goes at once if the leader may be running out of optimism (L8).
+    /// Sends that with the next broadcast, or alone after a tick. It only lingers if the verdict on a bulk
+    /// bundle may wait for it (K5), and goes at once if the leader may be running out of optimism (L8).
     pub fn announce(&mut self, cx: &mut Context) {
-        let optimistic_bytes = cx.optimistic_bytes();
+        let is_witness = |name: &BundleRef| {
+            let tally = || self.pool[name.lane].availability.tally(name);
+            name.lane.is_bulk()
+                && tally().is_some_and(|it| it.acknowledged.len() <= cx.committee.max_faulty() + 1)
+        };
         let is_due = |(unsent, since_ms): &mut (Acknowledgements, u64)| {
-            let has_bulk = unsent.held.iter().any(|name| name.lane.is_bulk());
-            cx.should_broadcast(*since_ms, if has_bulk { cx.linger_ms() } else { cx.tick_ms() })
-                || 2 * unsent.held.iter().map(|it| it.load.bytes).sum::<usize>() > optimistic_bytes
+            let wait_ms =
+                if unsent.held.iter().any(is_witness) { cx.linger_ms() } else { cx.tick_ms() };
+            let light = unsent.held.iter().filter(|name| !name.lane.is_bulk());
+            cx.should_broadcast(*since_ms, wait_ms)
+                || 2 * light.map(|name| name.load.bytes).sum::<usize>() > cx.optimistic_bytes()
         };
         if let Some((unsent, _)) = self.unsent.take_if(is_due) {
             send(cx, Recipient::All, unsent);
@@ -176,8 +198,7 @@ fn send(cx: &mut Context, to: Recipient, mut rest: Acknowledgements) {
         |names: &mut Vec<_>| names.drain(..names.len().min(Acknowledgements::MAX_NAMES)).collect();
     while !rest.held.is_empty() || !rest.overdue.is_empty() {
         let (held, overdue) = (first(&mut rest.held), first(&mut rest.overdue));
-        let part =
-            Acknowledgements { held, manifests: Vec::new(), overdue, queue_ms: rest.queue_ms };
+        let part = Acknowledgements { held, manifests: Vec::new(), overdue };
         cx.outbox.send(to, NonVoting::Acknowledgements(part));
     }
 }

@@ -13,12 +13,17 @@ use super::{Mempool, is_unsequenced};
 use crate::{admission::Credit, context::Context, limits::LIGHT_ROOM};
 
 /// A bulk lane may have unacknowledged what was acknowledged in this many round trips. An
-/// acknowledgement takes under two, so the rate can more than double in that time.
-const CREDIT_ROUND_TRIPS: u64 = 4;
+/// acknowledgement takes two, and four on slow machines, so the rate can always grow.
+const CREDIT_ROUND_TRIPS: u64 = 6;
 /// Or in this time, if that is longer. On short round trips the checks take most of it.
-const LEAST_CREDIT_MS: u64 = 200;
-/// And this many full bundles more, which is all that a lane starts with.
+const LEAST_CREDIT_MS: u64 = 300;
+/// And this many full bundles more, so that lanes which want all they can get have equal rates.
 const CREDIT_BUNDLES: u64 = 2;
+/// Until a bundle has waited for that long, the credit is at least this part of the lane's limit. That
+/// is 300 ms of a lane's share of 600,000 a second, so a sudden peak meets no ramp.
+const FIRST_CREDIT_PARTS: u64 = 4;
+/// A member whose jobs limit it may run this far ahead of that limit, and remembers ten times as much.
+const AHEAD_MS: usize = 16;
 /// While the log stands still, a light lane gains its room again in each such time, as it usually does.
 const ROOM_MS: u64 = 128;
 /// It does so for this long, which outlasts a failed view.
@@ -26,19 +31,32 @@ const LONGEST_STALL_MS: u64 = 1_000;
 
 #[derive(Default)]
 pub struct FlowControl {
-    /// The member's own bulk bundles that are neither available nor sequenced.
-    unacknowledged: Vec<BundleRef>,
+    /// The member's own bulk bundles that are neither available nor sequenced, and when each was sent.
+    unacknowledged: Vec<(BundleRef, u64)>,
     /// When the others became so, within the time that counts. There is at most one for each millisecond.
     acknowledged: VecDeque<(u64, Load)>,
     /// For how long the log has stood still though a leader had work, less the time since it went on.
     stalled_ms: u64,
     appended_ms: u64,
+    /// What the member's jobs can do in a millisecond, if that is a limit.
+    limit_per_ms: Option<usize>,
+    /// The transactions that it has acknowledged beyond that rate.
+    ahead: usize,
     reviewed_ms: u64,
 }
 
 impl FlowControl {
-    pub fn on_sent(&mut self, name: &BundleRef) {
-        self.unacknowledged.extend(name.lane.is_bulk().then_some(name));
+    pub fn on_sent(&mut self, name: &BundleRef, now_ms: u64) {
+        self.unacknowledged.extend(name.lane.is_bulk().then_some((*name, now_ms)));
+    }
+
+    pub fn on_promised(&mut self, load: Load) {
+        self.ahead += load.transactions;
+    }
+
+    /// Whether the member's jobs have time for another bulk bundle.
+    pub fn has_capacity(&self) -> bool {
+        self.limit_per_ms.is_none_or(|per_ms| self.ahead < AHEAD_MS * per_ms)
     }
 
     pub fn on_appended(&mut self, now_ms: u64) {
@@ -51,9 +69,20 @@ impl FlowControl {
     }
 
     /// How much the bulk lane may have that a quorum has not acknowledged.
-    pub fn bulk_credit(&self) -> Load {
+    fn bulk_credit(&self, cx: &Context) -> Load {
         let lately: Load = self.acknowledged.iter().map(|&(_, load)| load).sum();
-        lately + Load::BUNDLE_LIMIT.scaled(CREDIT_BUNDLES, 1)
+        let earned = lately + Load::BUNDLE_LIMIT.scaled(CREDIT_BUNDLES, 1);
+        let oldest_ms = self.unacknowledged.first().map_or(cx.clock.now_ms, |&(_, at_ms)| at_ms);
+        let is_late = oldest_ms + credit_span_ms(cx) <= cx.clock.now_ms;
+        let first = Load::lane_limit(&cx.committee).scaled(u64::from(!is_late), FIRST_CREDIT_PARTS);
+        earned + first.saturating_sub(earned)
+    }
+
+    fn note_limit(&mut self, limit_per_ms: Option<usize>, passed_ms: u64) {
+        let per_ms = limit_per_ms.unwrap_or(0);
+        self.ahead =
+            self.ahead.saturating_sub(per_ms * passed_ms as usize).min(10 * AHEAD_MS * per_ms);
+        self.limit_per_ms = limit_per_ms;
     }
 
     fn note_acknowledged(&mut self, load: Load, cx: &Context) {
@@ -62,14 +91,13 @@ impl FlowControl {
             Some((at_ms, sum)) if *at_ms == now_ms => *sum += load,
             _ => self.acknowledged.extend((load.transactions > 0).then_some((now_ms, load))),
         }
-        let span_ms = LEAST_CREDIT_MS.max(CREDIT_ROUND_TRIPS * cx.round_trip_ms);
+        let span_ms = credit_span_ms(cx);
         while self.acknowledged.pop_front_if(|(at_ms, _)| *at_ms + span_ms <= now_ms).is_some() {}
     }
 
     /// `owed_ms` is since when some light bundle has been available and unsequenced.
-    fn note_stall(&mut self, owed_ms: Option<u64>, cx: &Context) {
+    fn note_stall(&mut self, owed_ms: Option<u64>, passed_ms: u64, cx: &Context) {
         let now_ms = cx.clock.now_ms;
-        let passed_ms = now_ms - std::mem::replace(&mut self.reviewed_ms, now_ms);
         let stalls_ms = owed_ms.map_or(now_ms, |it| it.max(self.appended_ms) + 2 * cx.block_ms());
         self.stalled_ms = match now_ms.saturating_sub(stalls_ms) {
             0 => self.stalled_ms.saturating_sub(passed_ms),
@@ -78,23 +106,30 @@ impl FlowControl {
     }
 }
 
+fn credit_span_ms(cx: &Context) -> u64 {
+    LEAST_CREDIT_MS.max(CREDIT_ROUND_TRIPS * cx.round_trip_ms)
+}
+
 impl Mempool {
-    /// Brings up to date all that follows from the lanes' acknowledgements, and from time.
-    pub fn review(&mut self, cx: &Context, safety: &Safety) {
-        let Self { pool, flow_control, .. } = self;
-        self.lateness.review(cx, pool);
+    /// Brings up to date all that follows from the lanes' acknowledgements, and from time. The member's
+    /// jobs may have a `limit_per_ms`.
+    pub fn review(&mut self, cx: &Context, safety: &Safety, limit_per_ms: Option<usize>) {
+        let (Self { pool, flow_control, lateness, .. }, now_ms) = (self, cx.clock.now_ms);
+        let passed_ms = now_ms - std::mem::replace(&mut flow_control.reviewed_ms, now_ms);
+        flow_control.note_limit(limit_per_ms, passed_ms);
+        lateness.review(cx, pool);
         let quiet = cx.peers.unheard_for(cx.pace.extend(cx.tuning.silence_ms / 3), cx.clock.now_ms);
         for (id, lane) in Lane::all(cx.committee.size()).zip(&mut pool.lanes) {
             lane.is_quiet = quiet.contains(id.member());
         }
-        let is_through = |name: &mut BundleRef| {
+        let is_through = |(name, _): &mut (BundleRef, u64)| {
             pool[name.lane].availability.is_available(name) || !is_unsequenced(safety, name)
         };
-        let load = flow_control.unacknowledged.extract_if(.., is_through).map(|it| it.load).sum();
+        let load = flow_control.unacknowledged.extract_if(.., is_through).map(|it| it.0.load).sum();
         flow_control.note_acknowledged(load, cx);
         let lanes = pool.lanes.iter().zip(&safety.tree().root().cursors).take(cx.committee.size());
         let owed = lanes.flat_map(|(lane, &cursor)| lane.availability.next_tallies(cursor));
-        flow_control.note_stall(owed.filter_map(|(_, it)| it.acknowledged_ms).min(), cx);
+        flow_control.note_stall(owed.filter_map(|(_, it)| it.acknowledged_ms).min(), passed_ms, cx);
     }
 
     /// What admission may hand to the lanes.
@@ -105,13 +140,13 @@ impl Mempool {
         let light_room = flow_control.light_room().within(limit.scaled(1, 2));
         // The flows that stay need not wait for the room that those which move still hold.
         let with_reserve = |room: Load| room.scaled(5, 4);
-        let unacknowledged = flow_control.unacknowledged.iter().map(|name| name.load).sum();
+        let unacknowledged = flow_control.unacknowledged.iter().map(|it| it.0.load).sum();
         let acknowledged = bulk.sent_load().saturating_sub(unacknowledged);
         // The two share the limit, of which the light lane always has its usual part.
         let left = limit.saturating_sub(with_reserve(LIGHT_ROOM));
         let most = [
             with_reserve(light_room).within(limit.saturating_sub(bulk.load().within(left))),
-            (acknowledged + flow_control.bulk_credit())
+            (acknowledged + flow_control.bulk_credit(cx))
                 .within(left.within(limit.saturating_sub(light.load()))),
         ];
         let mut credit = Credit { held: [light.load(), bulk.load()], most, light_room };
@@ -124,7 +159,7 @@ impl Mempool {
     }
 
     /// How much its bulk lane may have that a quorum has not acknowledged.
-    pub fn bulk_credit(&self) -> Load {
-        self.flow_control.bulk_credit()
+    pub fn bulk_credit(&self, cx: &Context) -> Load {
+        self.flow_control.bulk_credit(cx)
     }
 }

@@ -29,6 +29,8 @@ pub struct PooledLane {
     /// For each of those two queues.
     limit: Load,
     pub availability: Availability,
+    /// When this member last acknowledged a bundle that had waited.
+    pub promised_ms: u64,
     pub barred_until_ms: u64,
     /// Whether its member may have failed while it was sending its last bundle to everyone (L8).
     pub is_quiet: bool,
@@ -82,7 +84,8 @@ impl PooledLane {
     }
 
     /// Promises to keep one of those until the log passes it.
-    pub fn promise(&mut self, cursor: Cursor) {
+    pub fn promise(&mut self, cursor: Cursor, now_ms: u64) {
+        self.promised_ms = now_ms;
         self.acknowledged.insert(self.waiting.remove(cursor).expect("it is waiting"));
     }
 
@@ -146,6 +149,7 @@ impl Pool {
             acknowledged: Queue::default(),
             limit: most + most,
             availability: Availability::new(committee),
+            promised_ms: 0,
             barred_until_ms: 0,
             is_quiet: false,
             shortage: Shortage::default(),
@@ -190,7 +194,7 @@ impl Pool {
         let is_next = before.is_none() || name.cursor == sequenced;
         let follows = before.is_some_and(|before| lane.acknowledged.at(before).is_some());
         (is_next || (follows && (lane.acknowledged.load() + name.load).fits(room))).then(|| {
-            lane.promise(name.cursor);
+            lane.promise(name.cursor, now_ms);
             name
         })
     }

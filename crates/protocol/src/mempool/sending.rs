@@ -85,7 +85,7 @@ impl Mempool {
             LaneKind::Bulk => safety.sign_bulk_bundle(cursor, transactions),
         };
         let bundle = self.own[kind as usize].seal(sequenced, &cx.clock, sign);
-        self.flow_control.on_sent(bundle.name());
+        self.flow_control.on_sent(bundle.name(), cx.clock.now_ms);
         let to = self.withholding.recipients(bundle.name(), cx.clock.now_ms);
         cx.outbox.send(to, NonVoting::Bundle(bundle.clone()));
         self.hold(cx, safety, Arrival { from: cx.me, bundle, at_ms: cx.clock.now_ms });

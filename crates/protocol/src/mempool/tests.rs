@@ -310,7 +310,7 @@ fn only_more_than_f_late_lanes_make_a_member_wait_longer_for_bundles() {
             member.mempool.on_acknowledgements(&member.cx, &member.safety, peer, said);
         }
         member.set_time(100);
-        member.mempool.review(&member.cx, &member.safety);
+        member.mempool.review(&member.cx, &member.safety, None);
         assert_eq!(member.mempool.patience_ms(&member.cx), patience_ms);
     }
 }
@@ -328,7 +328,7 @@ fn a_member_that_the_quorum_needs_does_not_wait_for_a_bundle_that_was_passed_ove
     }
     member.set_time(100);
     let Member { cx, safety, mempool, .. } = &mut member;
-    mempool.review(cx, safety);
+    mempool.review(cx, safety, None);
     mempool.pool.insert(Arc::new(sender.safety.sign_bundle(cursor.next(), &[])), 100);
     let others = Vec::from_iter(peers.iter().copied().filter(|&it| it != sender.cx.me));
     let waits_ms = [others[0], others[1]].map(|unable| {
@@ -438,7 +438,7 @@ fn a_leader_is_not_optimistic_about_the_bundle_of_a_member_that_has_gone_quiet()
         leader.set_time(500 + quiet_ms);
         let Member { cx, safety, mempool, .. } = leader;
         mempool.verify(cx, safety);
-        mempool.review(cx, safety);
+        mempool.review(cx, safety, None);
         assert_eq!(leader.propose().iter().any(|it| it.bundles == [name]), is_proposed);
     }
 }
@@ -463,7 +463,7 @@ fn a_bulk_bundle_is_acknowledged_only_once_it_is_known_to_be_good() {
         [(4, None, [false, false]), (5, found, [true, false]), (6, None, [true, true])]
     {
         safety.on_acknowledgements(MemberId(witness), &names[1..]);
-        mempool.acknowledge_bulk(cx, safety, |_| finding);
+        mempool.acknowledge_bulk(cx, safety, None, |_| finding);
         assert_eq!(names.map(|name| mempool.holders(&name).contains(cx.me)), acknowledged);
     }
 }

@@ -194,15 +194,3 @@ impl Behavior for FalseCatchUp {
         !matches!(event, Event::Message(_, Message::Batch(_) | Message::PartialBatch(_)))
     }
 }
-
-/// Says that work waits without end at this member, so that the worst honest member's queue counts (L6).
-pub struct FalseQueue;
-
-impl Behavior for FalseQueue {
-    fn on_send(&mut self, _: &mut Context, _: MemberId, mut sent: Message) -> Option<Message> {
-        if let Message::Acknowledgements(said) = &mut sent {
-            said.queue_ms = u64::MAX;
-        }
-        Some(sent)
-    }
-}

@@ -55,13 +55,15 @@ struct Attempt {
     sprung: usize,
 }
 
-/// Has every attacker acknowledge and report these bundles to `to`. The others read `to` from `queue_ms`.
+/// Has every attacker acknowledge and report these bundles to `to`. The others read `to` from `manifests`.
 fn acknowledge(context: &mut Context, delay_ms: u64, held: Vec<BundleRef>, to: MemberSet) {
     let said = Acknowledgements {
         overdue: held.clone(),
         held,
-        queue_ms: to.0 as u64,
-        manifests: Vec::new(),
+        manifests: to
+            .iter()
+            .map(|it| BundleRef { lane: it.into(), ..BundleRef::default() })
+            .collect(),
     };
     let me = context.me;
     for to in to.iter().chain(context.attackers().iter().filter(|&it| it != me)) {
@@ -122,7 +124,12 @@ impl Behavior for LostAcknowledgements {
         match event {
             Event::Message(from, Message::Acknowledgements(said)) if *from == chief(context) => {
                 // Another attack may have put anything there.
-                let to = MemberSet(u128::from(said.queue_ms) & context.honest.0);
+                let to = MemberSet::from_iter(
+                    context
+                        .honest
+                        .iter()
+                        .filter(|&it| said.manifests.iter().any(|name| name.lane == it.into())),
+                );
                 let message = Message::Acknowledgements(said.clone());
                 context.messages.extend(to.iter().map(|to| (to, message.clone())));
             }

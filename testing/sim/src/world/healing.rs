@@ -35,7 +35,6 @@ impl World<'_> {
         let honest = self.hosts.iter().filter(|host| host.is_honest);
         for (host, process) in honest.filter_map(|h| Some((h.address.host, h.process.as_ref()?))) {
             let held = process.replica.footprint();
-            self.outcome.most_bundles = self.outcome.most_bundles.max(held.bundles);
             ensure!(fits(held, MOST), Promise::Bounded, "{host} holds {held:?}");
         }
         Ok(())

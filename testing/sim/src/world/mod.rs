@@ -80,8 +80,6 @@ pub struct Outcome {
     /// Freshness (R7): the oldest that an honest member's proof of being in sync grew while it took
     /// transactions. Having none counts as having one from the start of the run.
     pub oldest_proof_ms: u64,
-    /// The most unsequenced bundles of one lane that an honest member ever held.
-    pub most_bundles: usize,
     /// Each different header that an honest member published.
     pub published: BTreeMap<(Height, Digest), Arc<CertifiedHeader>>,
     /// The same for early certificates.

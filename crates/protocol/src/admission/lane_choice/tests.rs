@@ -147,11 +147,11 @@ fn flows_that_fit_stay_light_and_never_wait() {
 }
 
 #[test]
-fn the_heaviest_flow_moves_after_one_pause_and_returns_a_second_after_it_has_slowed_down() {
+fn the_heaviest_flow_moves_after_one_pause_and_returns_some_time_after_it_has_slowed_down() {
     let mut scene = Scene::of_two();
     assert_eq!(scene.run(3_000, &[20, 1]).stays(), [&[Light, Bulk][..], &[Light]]);
     assert!(matches!(scene.longest_waits_ms()[..], [1..=120, 0]));
-    assert_eq!(scene.run(1_000, &[2, 1]).stays(), [&[Light, Bulk][..], &[Light]]);
+    assert_eq!(scene.run(RETURN_MS, &[2, 1]).stays(), [&[Light, Bulk][..], &[Light]]);
     assert_eq!(scene.run(500, &[2, 1]).stays(), [&[Light, Bulk, Light][..], &[Light]]);
 }
 
@@ -202,7 +202,7 @@ fn flows_keep_their_order_through_any_moves_and_all_leave_the_lanes() {
         for _ in 0..10 {
             scene.delays_ms = [(); 2].map(|()| 1 + below(400));
             let per_ms = [(); 4].map(|()| [0, 1, 1, 2, 12][below(5) as usize]);
-            scene.run(below(2_500), &per_ms);
+            scene.run(below(2 * RETURN_MS), &per_ms);
         }
         scene.run(3_000, &[0; 4]);
         let LaneChoice { flows, wanted } = &scene.admission.choice;
