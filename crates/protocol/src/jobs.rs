@@ -36,10 +36,12 @@ impl Jobs {
     }
 
     /// How many transactions the member should take on in a millisecond, if a thread has lately been
-    /// slow. It is a little under the best rate of that thread, so that no queue stands in the chain.
+    /// slow. It is a little under the best rate of that thread, so that no queue stands in the chain,
+    /// and half of it until such a queue is gone.
     pub fn limit_per_ms(&self, now_ms: u64) -> Option<usize> {
         let limited = self.threads.iter().filter(|it| now_ms < it.limited_until_ms);
-        limited.map(|it| (it.best_per_ms * 9).div_ceil(10)).min()
+        let tenths = |it: &Thread| if it.queue_ms(now_ms) > SLOW_MS / 2 { 5 } else { 9 };
+        limited.map(|it| (it.best_per_ms * tenths(it)).div_ceil(10)).min()
     }
 
     fn thread(&mut self, kind: JobKind) -> &mut Thread {
@@ -101,7 +103,7 @@ mod tests {
     #[test]
     fn only_a_large_and_slow_job_sets_a_limit_and_any_faster_one_raises_it() {
         assert_eq!(limit_after(&[(100, 500), (20_000, 99)], 0), None);
-        assert_eq!(limit_after(&[(20_000, 200), (100, 30)], 0), Some(90));
+        assert_eq!(limit_after(&[(20_000, 200), (100, 30), (100, 30)], 0), Some(90));
         assert_eq!(limit_after(&[(20_000, 200), (5_000, 5), (20_000, 400)], 0), Some(900));
         assert_eq!(limit_after(&[(20_000, 200)], LIMITED_MS), None);
     }

@@ -14,7 +14,7 @@ pub const fn cost(load: Load) -> u64 {
 /// What a replica tells admission of its two lanes (L6). Each array is by [`crate::LaneKind`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Credit {
-    /// The log has passed all that the lane was given, except at most this much of the newest.
+    /// All that the lane was given is committed or refused, except at most this much of the newest.
     pub held: [Load; 2],
     /// The most that the lane may hold, with what is on its way to it.
     pub most: [Load; 2],

@@ -133,7 +133,7 @@ impl Mempool {
     }
 
     /// What admission may hand to the lanes.
-    pub fn credit(&self, cx: &Context) -> Credit {
+    pub fn credit(&self, cx: &Context, safety: &Safety) -> Credit {
         let (limit, flow_control) = (Load::lane_limit(&cx.committee), &self.flow_control);
         let lanes = self.old_lane.as_ref().map_or(&self.own, |old| &old.lanes);
         let [light, bulk] = lanes;
@@ -150,6 +150,12 @@ impl Mempool {
                 .within(left.within(limit.saturating_sub(light.load()))),
         ];
         let mut credit = Credit { held: [light.load(), bulk.load()], most, light_room };
+        // Nothing can overtake what is committed, so no flow pauses for that. It still takes room.
+        let committed = safety.committed_state().cursors[cx.me.index()];
+        let committed = self.own[LaneKind::Light as usize].load_before(committed);
+        for load in [&mut credit.held[0], &mut credit.most[0], &mut credit.light_room] {
+            *load = load.saturating_sub(committed);
+        }
         // Admission cannot tell whose transactions such a lane still holds, so the lane first empties.
         for lane in LaneKind::ALL.map(|it| it as usize).into_iter().filter(|&it| lanes[it].has_gaps)
         {

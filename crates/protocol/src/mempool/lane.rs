@@ -55,6 +55,13 @@ impl OwnLane {
         self.sent.iter()
     }
 
+    /// How much it has sent before `cursor`, in that same incarnation.
+    pub fn load_before(&self, cursor: Cursor) -> Load {
+        let names = self.sent.iter().map(|bundle| bundle.name());
+        let is_before = |at: Cursor| at.incarnation == cursor.incarnation && at < cursor;
+        names.take_while(|name| is_before(name.cursor)).map(|name| name.load).sum()
+    }
+
     /// All that it holds, in order.
     pub fn transactions(&self) -> impl DoubleEndedIterator<Item = &Transaction> {
         self.sent.iter().flat_map(|bundle| bundle.transactions()).chain(&self.waiting)
