@@ -10,7 +10,7 @@ use larkspur_chain::{Bundle, BundleRef, Lane, Load};
 use larkspur_proof::Committee;
 
 use super::{
-    GROUP, WORTH_A_GROUP,
+    GROUP, Sources, WORTH_A_GROUP,
     rows::{Role, Rows},
 };
 use crate::{context::Context, mempool::Mempool};
@@ -57,7 +57,7 @@ impl BulkQueue {
     pub fn next<'a>(
         &mut self,
         cx: &Context,
-        (mempool, rows): (&'a Mempool, &Rows),
+        Sources { mempool, rows, accounts }: Sources<'a, '_>,
         (is_running, took_ms): (bool, u64),
         needs_check: impl Fn(&BundleRef) -> bool,
     ) -> (Vec<&'a Arc<Bundle>>, bool) {
@@ -69,11 +69,13 @@ impl BulkQueue {
             let first = all.len();
             all.extend(held.filter_map(|it| waiting(cx, rows, it, waited_ms + 2 * took_ms)));
             all[first..].sort_by_key(|it| (!it.is_owed, it.due_ms));
-            let mut turn = served.max(self.turn);
+            let (begins, mut ahead, mut end) = (served.max(self.turn), 0, first);
             for it in &mut all[first..] {
-                it.turn = turn;
-                turn += it.bundle.load().transactions as u64;
+                it.turn = begins + ahead as u64;
+                ahead += it.bundle.load().transactions;
+                end += usize::from(ahead <= accounts.credit(Lane::bulk(member)));
             }
+            all.truncate(end);
         }
         let owed = all.iter().filter(|it| it.is_owed);
         self.oldest_ms = owed.clone().map(|it| it.arrived_ms).min();
