@@ -23,6 +23,17 @@ pub enum Role {
     Reserve { graces: u64 },
 }
 
+impl Role {
+    /// Whether it checks the bundle for a block, once so many groups of `reserves` have been called (K3).
+    /// With all of them, every member does.
+    pub fn is_called(self, reserves: usize) -> bool {
+        match self {
+            Self::Checker => true,
+            Self::Reserve { graces } => graces < reserves as u64,
+        }
+    }
+}
+
 /// This member's view of the rows, for one step.
 pub struct Rows {
     me: MemberId,
