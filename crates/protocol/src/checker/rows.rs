@@ -53,7 +53,7 @@ impl Rows {
     ///
     /// The spares are left out while work queues, but not under a high load. Members are then seldom
     /// idle, so fallback checks would come late.
-    pub fn new(cx: &Context, is_busy: bool) -> Self {
+    pub fn new(cx: &Context, is_busy: bool, extra_spares: usize) -> Self {
         let (size, max_faulty, quorum) =
             (cx.committee.size(), cx.committee.max_faulty(), cx.committee.quorum());
         let is_working = |&it: &MemberId| cx.is_working(it) && !cx.peers.frozen.contains(it);
@@ -72,7 +72,7 @@ impl Rows {
             checkers: if is_busy && !is_high { needed } else { with(spare) },
             with_spares: with(spare),
             bulk_checkers: with(1),
-            with_bulk_spares: with(1 + max_faulty / 3),
+            with_bulk_spares: with(1 + max_faulty.min(max_faulty / 3 + extra_spares)),
         }
     }
 
