@@ -66,7 +66,7 @@ fn start(
     store: &Store,
     batches: WholeBatches,
     budget: Budget,
-) -> (Gateway, mpsc::Receiver<Vec<Transaction>>) {
+) -> (Gateway, mpsc::Receiver<(LaneKind, Vec<Transaction>)>) {
     let (sender, submissions) = mpsc::channel(1 << 16);
     let context = Context {
         budget,
