@@ -51,7 +51,7 @@ impl Mempool {
 
     /// Acknowledges the bulk bundles whose clients' signatures are known to be good (K5), in any order.
     /// Admission has checked its own. While its jobs have no time (L6), it acknowledges only those, and
-    /// what the chain that ends with the `newest` block names, whose verdicts others may wait for.
+    /// what the chain that ends with the `newest` block names and has no verdict for yet.
     pub fn acknowledge_bulk(
         &mut self,
         cx: &Context,
@@ -70,12 +70,15 @@ impl Mempool {
             good.extend(names.enumerate().map(|(nth, it)| (nth, self.pool[lane].promised_ms, it)));
         }
         good.sort_unstable();
+        self.flow_control.is_holding_back = false;
         for (.., name) in good {
-            let is_named = Some(name.cursor) < proposed.cursor(name.lane);
-            if name.lane.member() == cx.me || is_named || self.flow_control.has_capacity() {
+            let is_awaited = Some(name.cursor) < proposed.cursor(name.lane)
+                && self.holders(&name).len() <= cx.committee.max_faulty();
+            if name.lane.member() == cx.me || is_awaited || self.flow_control.has_capacity() {
                 self.pool[name.lane].promise(name.cursor, cx.clock.now_ms);
                 self.say(cx, Word::Acknowledgement, name);
             } else {
+                self.flow_control.is_holding_back = true;
                 cx.clock.wake_in(cx.linger_ms().max(1));
             }
         }

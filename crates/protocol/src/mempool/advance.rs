@@ -47,14 +47,16 @@ pub struct Advance {
 impl Advances {
     /// f members together may put half of a full block at risk. At its least, twenty copies of that take
     /// 170 ms on a link of 1 Gbit/s, which the deadline allows for. A bulk lane may have unchecked only
-    /// what it has lately added to the log in half of a deadline.
-    pub fn full(cx: &Context, pool: &Pool) -> Self {
+    /// what it has lately added to the log in half of a deadline, and nothing unless the leader's jobs have
+    /// capacity (L6).
+    pub fn full(cx: &Context, pool: &Pool, has_capacity: bool) -> Self {
         let now_ms = cx.clock.now_ms;
         let queue_ms = LEAST_QUEUE_MS.max(QUEUE_ROUND_TRIPS * cx.round_trip_ms) + cx.tick_ms();
         let advance = |bulk: &PooledLane| Advance {
             risk_bytes: cx.optimistic_bytes() / cx.committee.max_faulty().max(1),
-            unchecked_bytes: LEAST_UNCHECKED_BUNDLES * Load::BUNDLE_LIMIT.bytes
-                + bulk.growth.peak(now_ms).bytes,
+            unchecked_bytes: usize::from(has_capacity)
+                * (LEAST_UNCHECKED_BUNDLES * Load::BUNDLE_LIMIT.bytes
+                    + bulk.growth.peak(now_ms).bytes),
             has_queue: bulk.unavailable().any(|it| it.arrived_ms + queue_ms < now_ms),
         };
         let advances = cx.committee.ids().map(|member| advance(&pool[Lane::bulk(member)]));

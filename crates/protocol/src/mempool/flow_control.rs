@@ -42,6 +42,8 @@ pub struct FlowControl {
     limit_per_ms: Option<usize>,
     /// The transactions that it has acknowledged beyond that rate.
     ahead: usize,
+    /// Whether it has had to put off an acknowledgement for that, in its last step.
+    pub is_holding_back: bool,
     reviewed_ms: u64,
 }
 

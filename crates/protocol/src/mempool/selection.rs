@@ -40,8 +40,10 @@ impl Mempool {
     /// The bundles for a child of `parent` (L3, L8).
     pub fn select(&mut self, cx: &Context, safety: &Safety, parent: &ChainState) -> Selection {
         self.count_receipts(safety);
-        let (mut advances, mut budgets) =
-            (Advances::full(cx, &self.pool), Budgets::full(cx, &self.pool));
+        let (mut advances, mut budgets) = (
+            Advances::full(cx, &self.pool, !self.flow_control.is_holding_back),
+            Budgets::full(cx, &self.pool),
+        );
         let (tree, committed) = (safety.tree(), safety.committed_state().ballot.block.height);
         let blocks = tree.ancestry(parent.ballot.block);
         for (id, node) in blocks.take_while(|(id, _)| id.height > tree.height()) {
