@@ -43,7 +43,7 @@ impl Mempool {
             self.probe(cx, safety);
         }
         for kind in LaneKind::ALL {
-            while is_bundle_due(cx, &self.own[kind as usize]) {
+            while self.is_due(cx, kind) {
                 self.send_bundle(cx, safety, kind);
             }
         }
@@ -60,7 +60,18 @@ impl Mempool {
     }
 
     pub fn is_bundle_due(&self, cx: &Context) -> bool {
-        self.own.iter().any(|lane| is_bundle_due(cx, lane))
+        LaneKind::ALL.into_iter().any(|kind| self.is_due(cx, kind))
+    }
+
+    /// A light lane that is all but full only lingers, as a flow is about to pause until it is committed (L6).
+    fn is_due(&self, cx: &Context, kind: LaneKind) -> bool {
+        let lane = &self.own[kind as usize];
+        let is_crowded = kind == LaneKind::Light
+            && !lane.load().fits(self.flow_control.light_room().scaled(15, 16));
+        let bundle_ms = if is_crowded { 0 } else { cx.tuning.bundle_ms };
+        let linger_ms = if cx.outbox.is_broadcasting() { 0 } else { cx.tuning.linger_ms };
+        let interval_ms = cx.pace.stretch(bundle_ms + linger_ms);
+        lane.can_seal() && (lane.has_full_bundle() || cx.clock.passed(lane.sealed_ms, interval_ms))
     }
 
     /// About how long a transaction takes from joining the lane to being sequenced. What a stall adds
@@ -90,12 +101,6 @@ impl Mempool {
         cx.outbox.send(to, NonVoting::Bundle(bundle.clone()));
         self.hold(cx, safety, Arrival { from: cx.me, bundle, at_ms: cx.clock.now_ms });
     }
-}
-
-fn is_bundle_due(cx: &Context, lane: &OwnLane) -> bool {
-    let linger_ms = if cx.outbox.is_broadcasting() { 0 } else { cx.tuning.linger_ms };
-    let interval_ms = cx.pace.stretch(cx.tuning.bundle_ms + linger_ms);
-    lane.can_seal() && (lane.has_full_bundle() || cx.clock.passed(lane.sealed_ms, interval_ms))
 }
 
 /// Lets go of the bundles of `me` that the log's last batch has passed, and refuses what got no position.

@@ -100,7 +100,7 @@ fn stranded_under_overload() -> Scenario {
 
 /// The next test judges the same run by the liveness bound.
 #[test]
-fn bundles_that_never_get_a_quorum_do_not_hold_the_window_open() {
+fn bundles_that_never_get_a_quorum_do_not_slow_a_light_client() {
     let scenario = stranded_under_overload();
     let only =
         Promise::value_variants().iter().copied().filter(|&it| it != Promise::Liveness).collect();
