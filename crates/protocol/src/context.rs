@@ -18,7 +18,7 @@ use crate::{
     peers::{Buckets, Peers},
     readiness::Readiness,
     scale::Scale,
-    sync::LogRate,
+    sync::{Aside, LogRate},
 };
 
 /// Holds nothing about blocks, views or the log.
@@ -34,6 +34,7 @@ pub struct Context {
     pub disk: SyncTimer,
     pub scale: Scale,
     pub log_rate: LogRate,
+    pub aside: Aside,
     /// The round trip within which a quorum has lately answered. Byzantine members cannot lengthen it.
     pub round_trip_ms: u64,
     /// Whether the member has more to go by than disks that may all be old (R19).

@@ -205,6 +205,10 @@ impl Message {
     /// Whether it carries transactions, or must not overtake them. Such messages travel on a connection
     /// of their own, so they keep their order among themselves, but not with the other messages.
     pub fn is_bulk(&self) -> bool {
+        // Bare parts must pass the bundles that a member has fallen behind with (R21).
+        if let Self::PartialBatch(_) = self {
+            return self.to_bytes().len() > Self::MAX_CONTROL_BYTES;
+        }
         matches!(
             self,
             Self::Bundle(_)
@@ -213,7 +217,6 @@ impl Message {
                 | Self::Batch(_)
                 | Self::Manifest(_)
                 | Self::FetchedManifest(..)
-                | Self::PartialBatch(_)
                 | Self::Part(..)
                 | Self::Unacknowledged(..)
         )
@@ -223,7 +226,7 @@ impl Message {
     /// overtake the others. Each sort keeps its own order.
     pub fn is_urgent(&self, bytes: usize) -> bool {
         match self {
-            Self::Batch(_) | Self::PartialBatch(_) => false,
+            Self::Batch(_) => false,
             // A bundle that is fetched for a block is urgent, whatever its lane.
             Self::Bundle(bundle) | Self::FetchedBundle(None, bundle) => {
                 !bundle.name().lane.is_bulk()
