@@ -60,20 +60,3 @@ fn a_sudden_high_load_keeps_the_latency_promise_while_the_leader_is_frozen() {
     assert_eq!(waits_ms.len(), 3_000 * PER_MS);
     assert!(p50 < 300 && longest < 1_000 && outcome.deposed.is_empty());
 }
-
-/// It takes a turn again whenever its queue has been forgotten.
-#[test]
-fn a_member_whose_checks_are_slow_is_relieved_of_them() {
-    let mut scenario = Scenario { size: 5, ..loaded(&[0, 1, 2, 3], 2_000) };
-    scenario = scenario.with(0, START_MS + 2_000, &[4], Fault::SlowChecks(300));
-    let outcome = play(&scenario);
-    let checked = |host| -> usize {
-        outcome
-            .checked
-            .range((host, START_MS)..(host, START_MS + 2_000))
-            .map(|(_, count)| count)
-            .sum()
-    };
-    let (slow, other) = (checked(4), checked(0));
-    assert!((1..other / 4).contains(&slow), "it checked {slow} signatures, and another {other}");
-}

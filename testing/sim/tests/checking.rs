@@ -1,4 +1,4 @@
-//! Stories of who checks clients' signatures: rules K1 to K3.
+//! Stories of who checks clients' signatures: rules K1 to K3, in light lanes. `bulk_checks.rs` has those of bulk lanes.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -71,7 +71,7 @@ impl Rows {
             working,
             checkers: if is_busy && !is_high { needed } else { with(spare) },
             with_spares: with(spare),
-            bulk_checkers: with(1),
+            bulk_checkers: with(0),
             with_bulk_spares: with(1 + max_faulty.min(max_faulty / 3 + extra_spares)),
         }
     }
@@ -135,7 +135,7 @@ mod tests {
 
     /// The rows of one of 31 members, with twelve checkers for each lane.
     fn rows(me: MemberId, working: MemberSet) -> Rows {
-        let (checkers, with_spares, bulk_checkers, with_bulk_spares) = (12, 12, 12, 15);
+        let (checkers, with_spares, bulk_checkers, with_bulk_spares) = (12, 12, 11, 15);
         Rows { me, size: 31, working, checkers, with_spares, bulk_checkers, with_bulk_spares }
     }
 
@@ -161,7 +161,7 @@ mod tests {
     }
 
     #[test]
-    fn each_bulk_bundle_has_eleven_checkers_beside_its_member_and_the_rest_step_in_by_groups() {
+    fn each_bulk_bundle_has_ten_checkers_beside_its_member_and_the_rest_step_in_by_groups() {
         for (down, sequence) in DOWN.into_iter().flat_map(|it| (0..50).map(move |nth| (it, nth))) {
             let working = MemberSet(ALL.0 & !down);
             let roles = working.iter().skip(1).map(|me| rows(me, working).role(&name(sequence)));
@@ -169,14 +169,14 @@ mod tests {
             let count = |role| roles.iter().filter(|&&it| it == role).count();
             let reserves = [0, 1, 2].map(|graces| count(Role::Reserve { graces }));
             let later = working.len() - 15;
-            assert_eq!((count(Role::Checker), reserves), (11, [3, later.div_ceil(2), later / 2]));
+            assert_eq!((count(Role::Checker), reserves), (10, [4, later.div_ceil(2), later / 2]));
         }
     }
 
     #[test]
     fn a_bulk_lane_loads_all_other_working_members_about_alike() {
         for working in DOWN.map(|down| MemberSet(ALL.0 & !down)) {
-            let mean = 11_000 / (working.len() - 1);
+            let mean = 10_000 / (working.len() - 1);
             for me in working.iter().skip(1) {
                 let is_owed = |&nth: &u64| rows(me, working).role(&name(nth)) == Role::Checker;
                 let owed = (0..1_000).filter(is_owed).count();
