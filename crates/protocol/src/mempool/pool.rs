@@ -43,8 +43,9 @@ pub struct PooledLane {
 impl PooledLane {
     /// The bundle of this name, if it is known to be from the lane's own member.
     pub fn get(&self, name: &BundleRef) -> Option<&Arc<Bundle>> {
-        let held = self.acknowledged.get(name).or_else(|| self.waiting.get(name));
-        held.map(|it| &it.bundle).or_else(|| self.availability.tally(name)?.fetched.as_ref())
+        self.held(name)
+            .map(|it| &it.bundle)
+            .or_else(|| self.availability.tally(name)?.fetched.as_ref())
     }
 
     /// Whether the lane's own member has sent a bundle at this cursor that is still here.
@@ -115,8 +116,12 @@ impl PooledLane {
     }
 
     pub fn receipts(&self, name: &BundleRef) -> MemberSet {
-        let held = self.acknowledged.get(name).or_else(|| self.waiting.get(name));
-        held.map_or(MemberSet::default(), |it| it.receipts)
+        self.held(name).map_or(MemberSet::default(), |it| it.receipts)
+    }
+
+    /// The bundle of this name, if it has come from the lane's own member.
+    pub fn held(&self, name: &BundleRef) -> Option<&Held> {
+        self.acknowledged.get(name).or_else(|| self.waiting.get(name))
     }
 
     /// When an acknowledged bundle arrived.

@@ -26,6 +26,7 @@ pub struct Scene {
     pub budget_bytes: usize,
     pub unchecked_bytes: usize,
     pub has_queue: bool,
+    pub full_block: Load,
 }
 
 impl Scene {
@@ -39,6 +40,7 @@ impl Scene {
             budget_bytes: 0,
             unchecked_bytes: usize::MAX,
             has_queue: false,
+            full_block: Load::BASE_BLOCK,
         }
     }
 
@@ -79,9 +81,7 @@ impl Scene {
         let advance = Advance { risk_bytes: optimistic_bytes, unchecked_bytes, has_queue };
         let advances = Advances::new(&self.fixture.committee, LANE, vec![advance; SIZE]);
         let budgets = Budgets::new(self.punctual, vec![self.budget_bytes; 2 * SIZE]);
-        self.selector
-            .select((&self.pool, cursors), (Load::BASE_BLOCK, advances, budgets), 0)
-            .bundles
+        self.selector.select((&self.pool, cursors), (self.full_block, advances, budgets), 0).bundles
     }
 
     pub fn availability(&mut self) -> &mut Availability {

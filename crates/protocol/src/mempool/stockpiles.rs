@@ -10,10 +10,7 @@ use std::collections::VecDeque;
 use larkspur_chain::{BundleRef, Lane, LaneKind, Load};
 use larkspur_proof::{MemberId, MemberSet};
 
-use super::{
-    pool::{Pool, PooledLane},
-    selection::TURN_BUNDLES,
-};
+use super::{pool::Pool, selection::TURN_BUNDLES};
 use crate::{context::Context, scale::Appending};
 
 /// Some consecutive bundles of one lane.
@@ -69,33 +66,34 @@ impl LastTurn {
 /// punctual member has not acknowledged. Each lane has its own budget, which no other can use up.
 pub struct Budgets {
     punctual: MemberSet,
-    /// By [`Lane::index`].
-    left_bytes: Vec<usize>,
+    /// By [`Lane::index`]: the budget beyond a turn, and how much is used.
+    lanes: Vec<(usize, usize)>,
 }
 
 impl Budgets {
     /// A lane's budget is a turn, which the leader may owe, and what the lane has lately added to the log
     /// in half of a deadline. So attackers that withhold their acknowledgements cannot slow it for long.
     pub fn full(cx: &Context, pool: &Pool) -> Self {
-        let budget =
-            |it: &PooledLane| Load::BUNDLE_LIMIT.bytes + it.growth.peak(cx.clock.now_ms).bytes;
-        Self::new(punctual(cx, pool), pool.lanes.iter().map(budget).collect())
+        let grown_bytes = pool.lanes.iter().map(|it| it.growth.peak(cx.clock.now_ms).bytes);
+        Self::new(punctual(cx, pool), grown_bytes)
     }
 
-    pub fn new(punctual: MemberSet, left_bytes: Vec<usize>) -> Self {
-        Self { punctual, left_bytes }
+    pub fn new(punctual: MemberSet, grown_bytes: impl IntoIterator<Item = usize>) -> Self {
+        Self { punctual, lanes: grown_bytes.into_iter().map(|bytes| (bytes, 0)).collect() }
     }
 
+    /// A bundle that has not reached the leader either is known to be scarce, and gets only the turn.
     pub fn allow(&self, pool: &Pool, name: &BundleRef) -> bool {
-        self.left_bytes[name.lane.index(self.left_bytes.len() / 2)] > 0
-            || !self.is_scarce(pool, name)
+        let (grown_bytes, used_bytes) = self.lanes[name.lane.index(self.lanes.len() / 2)];
+        let grown_bytes = if pool[name.lane].held(name).is_some() { grown_bytes } else { 0 };
+        used_bytes < Load::BUNDLE_LIMIT.bytes + grown_bytes || !self.is_scarce(pool, name)
     }
 
     /// Counts a bundle of an uncommitted block.
     pub fn take(&mut self, pool: &Pool, name: &BundleRef) {
         if self.is_scarce(pool, name) {
-            let index = name.lane.index(self.left_bytes.len() / 2);
-            self.left_bytes[index] = self.left_bytes[index].saturating_sub(name.load.bytes);
+            let index = name.lane.index(self.lanes.len() / 2);
+            self.lanes[index].1 += name.load.bytes;
         }
     }
 

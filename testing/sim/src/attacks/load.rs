@@ -26,6 +26,8 @@ pub struct Stockpile {
     saved: BTreeSet<BundleRef>,
     /// How many more bundles than one it sends in a tick, while they are within a lane's limit.
     extra_bundles: usize,
+    /// Whether the next leaders are among those f+1, so that they cannot tell that others lack the bundles.
+    is_at_leaders: bool,
 }
 
 impl Stockpile {
@@ -33,6 +35,23 @@ impl Stockpile {
     pub fn for_largest_blocks() -> Self {
         let extra_bundles = Load::BLOCK_LIMIT.bytes / Load::BASE_BLOCK.bytes - 1;
         Self { extra_bundles, ..Self::default() }
+    }
+
+    pub fn at_leaders(self) -> Self {
+        Self { is_at_leaders: true, ..self }
+    }
+
+    fn send(&self, context: &mut Context, status: Status, cursor: Cursor) {
+        let count = context.short_of_quorum().len();
+        if !self.is_at_leaders {
+            return send_past_leader(context, status.leader, count, cursor);
+        }
+        let (bundle, mut holders) = (context.bundle(cursor, LARGE_BYTES), MemberSet::default());
+        let leaders = (0..).map(|ahead| context.leader(status.view.plus(ahead)));
+        let honest = leaders.filter(|&it| context.honest.contains(it) && holders.insert(it));
+        let sent =
+            Vec::from_iter(honest.take(count).map(|to| (to, Message::Bundle(bundle.clone()))));
+        context.messages.extend(sent);
     }
 }
 
@@ -60,7 +79,7 @@ impl Behavior for Stockpile {
             let mut cursor = self.next.unwrap_or_else(|| context.new_incarnation(0));
             let most = Load::lane_limit(&context.committee).bytes / LARGE_BYTES;
             for _ in 0..=self.extra_bundles.min(most.saturating_sub(cursor.sequence as usize)) {
-                send_past_leader(context, status.leader, context.short_of_quorum().len(), cursor);
+                self.send(context, status, cursor);
                 cursor = cursor.next();
             }
             self.next = Some(cursor);

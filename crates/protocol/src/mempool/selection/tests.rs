@@ -126,17 +126,20 @@ fn each_full_block_has_a_share_of_every_light_lane_and_bulk_lanes_still_get_turn
     assert_eq!(cursors[SIZE..], [Cursor { incarnation: 1, sequence: 1 }; SIZE]);
 }
 
-/// Three lanes have three full bundles each. Members 21 and on have acknowledged only those of the last lane.
+/// Three lanes have four bundles of over half a turn each. Members 21 and on have acknowledged only those
+/// of the last lane, and those of the first have not reached the leader.
 #[test]
 fn each_lane_has_its_own_budget_for_scarce_bundles_and_the_others_need_none() {
     let (mut scene, mut bytes) = (Scene::new(), 0);
-    for (lane, sequence) in (0..3).flat_map(|lane| (0..3).map(move |nth| (lane, nth))) {
-        let name = scene.arrive(MemberId(lane), (1, sequence), Load::BUNDLE_LIMIT.transactions);
+    for (lane, sequence) in (0..3).flat_map(|lane| (0..4).map(move |nth| (lane, nth))) {
+        let arrived_at = if lane == 0 { &mut Scene::new() } else { &mut scene };
+        let name = arrived_at.arrive(MemberId(lane), (1, sequence), 1_024);
         scene.say(if lane == 2 { 22 } else { 21 }, Word::Acknowledgement, name);
         bytes = name.load.bytes;
     }
     scene.punctual = MemberSet((1 << 22) - 1);
-    for (budget_bytes, expected) in [(0, [0, 0, 3]), (1, [1, 1, 3]), (2 * bytes, [2, 2, 3])] {
+    scene.full_block = Load::BLOCK_LIMIT;
+    for (budget_bytes, expected) in [(0, [2, 2, 4]), (bytes, [2, 3, 4])] {
         scene.budget_bytes = budget_bytes;
         let proposed = scene.proposed(0);
         let counts = [0, 1, 2].map(|lane| proposed.iter().filter(|it| it.lane.0 == lane).count());
