@@ -15,9 +15,9 @@ pub fn leader(committee: &Committee, view: View) -> MemberId {
     lots.select_nth_unstable((view.0 % size) as usize).1.1
 }
 
-/// Standing in (T12): the f members that lead a view, in this order, if its leader cannot. The order is
+/// Deputies (T12): the f members that lead a view, in this order, if its leader cannot. The order is
 /// new in each view, so no member inherits the views of several dead leaders in a row.
-pub fn stand_ins(committee: &Committee, view: View) -> Vec<MemberId> {
+pub fn deputies(committee: &Committee, view: View) -> Vec<MemberId> {
     let (mut lots, leader) = (lots(committee, view.0), leader(committee, view));
     lots.sort_unstable();
     let others = lots.into_iter().map(|(_, member)| member).filter(|&member| member != leader);

@@ -71,7 +71,7 @@ pub use kept::Kept;
 pub use lane::{Lane, LaneKind};
 pub use lane_set::LaneSet;
 pub use larkspur_proof::{Rank, View};
-pub use leaders::{interleave, leader, stand_ins};
+pub use leaders::{deputies, interleave, leader};
 pub use load::Load;
 pub use log::Log;
 pub use manifest::Manifest;

@@ -23,20 +23,20 @@ pub struct Complaint {
     pub objects_to_plan: bool,
     /// How late the sender is woken on average, if it is short of CPU (E8), and otherwise 0.
     pub late_ms: u8,
-    /// The sender's view, if it follows a stand-in there, and that member (T12).
-    pub stand_in: Option<StandIn>,
+    /// The sender's view, if it follows a deputy there, and that member (T12).
+    pub deputy: Option<Deputy>,
 }
 
 /// A member that leads a view in place of its leader.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct StandIn {
+pub struct Deputy {
     /// The view.
     pub view: View,
     /// The member.
     pub member: MemberId,
 }
 
-codec_of_fields!(StandIn { view, member });
+codec_of_fields!(Deputy { view, member });
 
 impl Codec for Complaint {
     fn write(&self, out: &mut Vec<u8>) {
@@ -47,7 +47,7 @@ impl Codec for Complaint {
         self.abstains_through.write(out);
         self.objects_to_plan.write(out);
         self.late_ms.write(out);
-        self.stand_in.write(out);
+        self.deputy.write(out);
     }
 
     fn read(input: &mut Bytes) -> Result<Self, Error> {
@@ -59,7 +59,7 @@ impl Codec for Complaint {
             abstains_through: Codec::read(input)?,
             objects_to_plan: Codec::read(input)?,
             late_ms: Codec::read(input)?,
-            stand_in: Codec::read(input)?,
+            deputy: Codec::read(input)?,
         })
     }
 }

@@ -69,7 +69,7 @@ impl Voter {
         self.endorsed.clear();
     }
 
-    /// Standing in (T12): takes the view's blocks from `member` from now on, and those that it has sent.
+    /// Deputies (T12): takes the view's blocks from `member` from now on, and those that it has sent.
     pub fn follow(
         &mut self,
         cx: &Context,

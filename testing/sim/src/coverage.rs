@@ -26,7 +26,7 @@ listed! {
         /// A view ended by a TC.
         Tc,
         /// A member proposed in another's view.
-        StandIn,
+        Deputy,
         /// A batch was certified through a later one.
         Voucher,
         /// A member answered its clients with an early certificate.

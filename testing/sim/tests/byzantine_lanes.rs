@@ -12,10 +12,8 @@ fn measure(flags: &str) -> Figures {
     figures
 }
 
-/// One that is as late, but does not fill its pipeline, leads for less than a second.
 #[test]
-#[should_panic(expected = "the slow leader kept its view")]
-fn known_issue_a_slow_leader_that_fills_its_pipeline_keeps_its_view() {
+fn a_slow_leader_that_fills_its_pipeline_loses_its_view_within_a_second() {
     let flags = "--members 13 --attack full-pipeline --from-view 2 --term-ms 2500 --ms 2000";
     let Figures { views, .. } = measure(&format!("{flags} --rate 10"));
     let (_, began_ms, _) = views[0];
@@ -25,8 +23,7 @@ fn known_issue_a_slow_leader_that_fills_its_pipeline_keeps_its_view() {
 
 /// The attackers withhold their acknowledgements of the busy lane in both runs.
 #[test]
-#[should_panic(expected = "copies ended an honest term")]
-fn known_issue_copies_use_up_the_budget_of_a_busy_lane_and_end_honest_terms() {
+fn copies_cannot_use_up_the_budget_of_a_busy_lane_and_so_end_no_honest_term() {
     let load = "--members 13 --rate 10 --flood 30 --flood-members 1 --mbit 2000 --ms 1500";
     let views =
         |attack| measure(&format!("{load} --from-view 8 --attack {attack},false-complaints")).views;

@@ -43,7 +43,7 @@ impl Complaints {
 
     /// Counts this member's own complaint, and returns it if it has changed or is due again.
     /// A new suspicion of the `leader` does not wait, as clients wait for a quorum's (T9).
-    /// Nor does a request for a handover (T10), of which there is one in a view, or a new stand-in (T12).
+    /// Nor does a request for a handover (T10), of which there is one in a view, or a new deputy (T12).
     pub fn publish(
         &mut self,
         clock: &Clock,
@@ -55,7 +55,7 @@ impl Complaints {
         let is_urgent = own.suspected.contains(leader) && !sent.suspected.contains(leader);
         let is_urgent = is_urgent
             || own.slow > sent.slow
-            || (own.stand_in.is_some() && own.stand_in != sent.stand_in);
+            || (own.deputy.is_some() && own.deputy != sent.deputy);
         let wait_ms = match (is_urgent, own == sent) {
             (true, _) => 0,
             (false, false) => LEAST_INTERVAL_MS,

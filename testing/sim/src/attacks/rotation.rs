@@ -103,7 +103,7 @@ impl Behavior for FalseComplaints {
             abstains_through: failed,
             objects_to_plan: true,
             late_ms: u8::MAX,
-            stand_in: super::stand_ins::last_stand_in(context, status.view),
+            deputy: super::deputies::last_deputy(context, status.view),
         };
         context.broadcast(&Message::Complaint(complaint));
     }

@@ -6,35 +6,35 @@
 use larkspur_proof::MemberId;
 
 use super::{Observations, Pacemaker};
-use crate::{StandIn, clock::Clock};
+use crate::{Deputy, clock::Clock};
 
 impl Pacemaker {
     /// Who leads the current view, if that is not its leader.
-    pub fn stand_in(&self) -> Option<StandIn> {
-        (self.stand_ins.len() < self.committee.max_faulty())
-            .then_some(StandIn { view: self.view, member: self.leader })
+    pub fn deputy(&self) -> Option<Deputy> {
+        (self.deputies.len() < self.committee.max_faulty())
+            .then_some(Deputy { view: self.view, member: self.leader })
     }
 
-    /// A member only ever moves on in the order, so all that move end up with the same stand-in.
-    pub(super) fn find_stand_in(&mut self, clock: &Clock, seen: &Observations) {
+    /// A member only ever moves on in the order, so all that move end up with the same deputy.
+    pub(super) fn find_deputy(&mut self, clock: &Clock, seen: &Observations) {
         // One of f+1 is honest. So a member that comes late follows the rest, even if the leader is back.
         let is_followed = |&member: &MemberId| {
-            let stand_in = Some(StandIn { view: self.view, member });
-            self.complaints.by(clock.now_ms, |it| it.stand_in == stand_in).len()
+            let deputy = Some(Deputy { view: self.view, member });
+            self.complaints.by(clock.now_ms, |it| it.deputy == deputy).len()
                 > self.committee.max_faulty()
         };
-        if let Some(place) = self.stand_ins.iter().rposition(is_followed) {
+        if let Some(place) = self.deputies.iter().rposition(is_followed) {
             self.follow(place);
         }
         let may_move = seen.has_joined && !seen.has_block && !seen.has_timed_out;
-        while may_move && !self.stand_ins.is_empty() && self.is_leader_gone(clock, seen) {
+        while may_move && !self.deputies.is_empty() && self.is_leader_gone(clock, seen) {
             self.follow(0);
         }
     }
 
     fn follow(&mut self, place: usize) {
-        self.leader = self.stand_ins[place];
-        self.stand_ins.drain(..=place);
+        self.leader = self.deputies[place];
+        self.deputies.drain(..=place);
     }
 
     /// Whether the view would be given up at once because its leader is down (T7) or frozen (T9).
