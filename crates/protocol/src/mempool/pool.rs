@@ -26,7 +26,10 @@ pub struct PooledLane {
     waiting: Queue,
     /// What this member has promised to keep. At the bound it acknowledges no more.
     pub acknowledged: Queue,
-    /// For each of those two queues.
+    /// The bulk bundles for which it has given a receipt (L13). Most are in one of the queues above too,
+    /// but their member cannot push them out of this one. At the bound it gives no more receipts.
+    receipted: Queue,
+    /// For each of those queues.
     limit: Load,
     pub availability: Availability,
     /// When this member last acknowledged a bundle that had waited.
@@ -98,30 +101,41 @@ impl PooledLane {
     /// The first bundle from `cursor` on that a leader may propose before it is available (L8). A light
     /// one must be acknowledged. A bulk one may still wait for its check.
     pub fn first_held(&self, cursor: Cursor) -> Option<&Held> {
-        let waiting = self.waiting.first_from(cursor).filter(|it| it.bundle.name().lane.is_bulk());
-        let held = self.acknowledged.first_from(cursor).into_iter().chain(waiting);
-        held.min_by_key(|it| it.bundle.name().cursor)
+        self.receipted.first_from(cursor).or_else(|| self.acknowledged.first_from(cursor))
     }
 
-    /// The bundles that are here, and are not available yet.
+    /// Keeps a bulk bundle until the log passes it, if there is room and no rival, and says whether it does.
+    pub fn keep_for_receipt(&mut self, bundle: Arc<Bundle>, now_ms: u64) -> bool {
+        let has_room = (self.receipted.load() + bundle.load()).fits(self.limit)
+            && self.receipted.len() < Queue::MAX_BUNDLES
+            && self.receipted.at(bundle.name().cursor).is_none();
+        if has_room {
+            self.receipted.insert(Held {
+                bundle,
+                arrived_ms: now_ms,
+                receipts: MemberSet::default(),
+            });
+        }
+        has_room
+    }
+
+    /// Those of them that are not available yet.
     pub fn unavailable(&self) -> impl Iterator<Item = &Held> {
-        let held = self.acknowledged.iter().chain(self.waiting.iter());
-        held.filter(|it| !self.availability.is_available(it.bundle.name()))
+        self.receipted.iter().filter(|it| !self.availability.is_available(it.bundle.name()))
     }
 
-    /// Counts a member's receipt (L13) if the bundle is here, and says whether it is.
+    /// Counts another member's receipt if this one has kept the bundle too, and says whether it has.
     pub fn add_receipt(&mut self, member: MemberId, name: &BundleRef) -> bool {
-        let held = self.acknowledged.get_mut(name).or_else(|| self.waiting.get_mut(name));
-        held.map(|it| it.receipts.insert(member)).is_some()
+        self.receipted.get_mut(name).map(|it| it.receipts.insert(member)).is_some()
     }
 
     pub fn receipts(&self, name: &BundleRef) -> MemberSet {
-        self.held(name).map_or(MemberSet::default(), |it| it.receipts)
+        self.receipted.get(name).map_or(MemberSet::default(), |it| it.receipts)
     }
 
     /// The bundle of this name, if it has come from the lane's own member.
     pub fn held(&self, name: &BundleRef) -> Option<&Held> {
-        self.acknowledged.get(name).or_else(|| self.waiting.get(name))
+        [&self.acknowledged, &self.waiting, &self.receipted].into_iter().find_map(|it| it.get(name))
     }
 
     /// When an acknowledged bundle arrived.
@@ -152,6 +166,7 @@ impl Pool {
         let lane = |_| PooledLane {
             waiting: Queue::default(),
             acknowledged: Queue::default(),
+            receipted: Queue::default(),
             limit: most + most,
             availability: Availability::new(committee),
             promised_ms: 0,
@@ -205,7 +220,9 @@ impl Pool {
     }
 
     pub fn longest_queue(&self) -> usize {
-        self.lanes.iter().map(|it| it.waiting.len() + it.acknowledged.len()).max().unwrap_or(0)
+        let len =
+            |it: &PooledLane| it.receipted.len().max(it.waiting.len() + it.acknowledged.len());
+        self.lanes.iter().map(len).max().unwrap_or(0)
     }
 
     /// Drops what the log has passed.
@@ -213,6 +230,7 @@ impl Pool {
         for (lane, &cursor) in self.lanes.iter_mut().zip(sequenced) {
             lane.waiting.drop_while(|at| at < cursor);
             lane.acknowledged.drop_while(|at| at < cursor);
+            lane.receipted.drop_while(|at| at < cursor);
             lane.availability.advance(cursor);
         }
     }

@@ -1,7 +1,8 @@
 //! Receipts (L13): members tell the leader which bulk bundles have reached them.
 //!
 //! A bulk bundle is acknowledged only after its check, which can take as long as ordering it. Receipts
-//! let the leader order it meanwhile (L8). They promise nothing, and count toward no verdict.
+//! let the leader order it meanwhile (L8). A member keeps the bundle, so that it can vote, but says nothing of
+//! the clients' signatures.
 
 use std::collections::VecDeque;
 
@@ -30,9 +31,9 @@ impl Receipts {
         Self { unsent: None, told: None, uncounted: vec![VecDeque::new(); size] }
     }
 
-    /// A bundle has come from its own member. The leader verifies its signature itself.
-    pub fn on_arrival(&mut self, name: BundleRef, now_ms: u64) {
-        let (names, _) = self.unsent.get_or_insert((Vec::new(), now_ms));
+    /// A bundle has come from its own member at `arrived_ms`, and will be kept.
+    pub fn on_kept(&mut self, name: BundleRef, arrived_ms: u64) {
+        let (names, _) = self.unsent.get_or_insert((Vec::new(), arrived_ms));
         if names.len() < MOST_RECEIPTS {
             names.push(name);
         }
@@ -46,7 +47,7 @@ impl Mempool {
         let Self { receipts, pool, .. } = self;
         if receipts.told.replace(leader) != Some(leader) {
             let held = cx.committee.ids().flat_map(|it| pool[Lane::bulk(it)].unavailable());
-            held.for_each(|it| receipts.on_arrival(*it.bundle.name(), it.arrived_ms));
+            held.for_each(|it| receipts.on_kept(*it.bundle.name(), it.arrived_ms));
         }
         let is_due = |(_, since_ms): &mut (_, u64)| cx.should_broadcast(*since_ms, cx.linger_ms());
         if let Some((names, _)) = receipts.unsent.take_if(is_due).filter(|_| leader != cx.me) {

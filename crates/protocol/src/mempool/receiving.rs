@@ -21,9 +21,6 @@ impl Mempool {
         from: MemberId,
         bundle: Arc<Bundle>,
     ) {
-        if bundle.name().lane == Lane::bulk(from) {
-            self.receipts.on_arrival(*bundle.name(), cx.clock.now_ms);
-        }
         self.unverified.push(Arrival { from, bundle, at_ms: cx.clock.now_ms });
         if self.unverified.is_full() {
             self.verify(cx, safety);
@@ -100,6 +97,9 @@ impl Mempool {
         }
         self.bundle_seen_ms = Some(cx.clock.now_ms);
         if !is_far_behind(safety) && is_unsequenced(safety, bundle.name()) {
+            if lane.is_bulk() && self.pool[lane].keep_for_receipt(bundle.clone(), at_ms) {
+                self.receipts.on_kept(*bundle.name(), at_ms);
+            }
             self.pool.insert(bundle, at_ms);
         }
     }

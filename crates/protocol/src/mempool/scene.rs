@@ -55,6 +55,9 @@ impl Scene {
         let cursor = Cursor { incarnation, sequence };
         let bundle = Arc::new(Bundle::new(lane, cursor, &transactions, |_| Signature([0; 64])));
         self.pool.insert(bundle.clone(), 0);
+        if bundle.name().lane.is_bulk() {
+            self.pool[bundle.name().lane].keep_for_receipt(bundle.clone(), 0);
+        }
         *bundle.name()
     }
 
