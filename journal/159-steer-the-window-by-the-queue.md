@@ -15,7 +15,7 @@ On 31 machines it capped the committee at 240,000 a second with most of its CPU 
   at a quorum cannot be inflated by f members, and does not depend on the leader.
 
 We built the third, and the other two only on paper. By Little's law the uncertified load, less the rate times the queue, is what the committee holds without a
-queue. The window is that and 30 ms more. [Flow control](../docs/flow-control.md#the-window) has the rule.
+queue. The window is that and 30 ms more. [Two lanes](2600-two-lanes-in-place-of-the-window.md) later replaced it.
 
 ## What failed on the way
 

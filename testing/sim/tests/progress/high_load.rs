@@ -41,7 +41,8 @@ fn the_largest_bursts_of_signatures_depose_no_honest_leader() {
 }
 
 fn play_with_grown_blocks(attack: Attack) -> Outcome {
-    let outcome = play(&Scenario { bandwidth_mbit: Some(5_000), ..busy(4, 6, &[attack, Abstain]) });
+    let outcome =
+        play(&Scenario { bandwidth_mbit: Some(5_000), ..busy(4, 6, &[InBulk, attack, Abstain]) });
     let most = outcome.published.values().map(|it| it.header.count as usize).max().unwrap();
     assert!(most * 60_000 > 2 * Load::BASE_BLOCK.bytes, "blocks did not grow");
     outcome

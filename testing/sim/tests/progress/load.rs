@@ -49,7 +49,7 @@ fn known_issue_a_stockpile_on_slow_links_deposes_honest_leaders() {
 #[test]
 #[should_panic(expected = "an honest leader was deposed")]
 fn known_issue_a_stockpile_after_a_high_load_deposes_an_honest_leader() {
-    let flags = "--members 16 --attack pumped-stockpile,abstain --from-view 8 --mbit 1000";
+    let flags = "--members 16 --attack in-bulk,pumped-stockpile,abstain --from-view 8 --mbit 1000";
     for seed in 0..4 {
         assert_nobody_deposed(&play(&Experiment::of(&format!("{flags} --seed {seed}")).scenario()));
     }
@@ -76,8 +76,10 @@ fn a_stockpile_stalls_four_members_only_within_the_published_bound() {
 #[test]
 #[should_panic(expected = "an honest leader was deposed")]
 fn known_issue_bundles_that_half_of_the_members_lack_depose_honest_leaders_under_load() {
-    let scenario = flooded(4, 4_000, limited(300, 7, &[Halves, Abstain, InstantHandover]));
-    assert_nobody_deposed(&play(&scenario));
+    for lane in [&[][..], &[InBulk]] {
+        let attacks = [lane, &[Halves, Abstain, InstantHandover]].concat();
+        assert_nobody_deposed(&play(&flooded(4, 4_000, limited(300, 7, &attacks))));
+    }
 }
 
 /// With no load that would take luck, so it takes many runs to rule it out.
