@@ -57,6 +57,19 @@ mod tests {
     use crate::{Block, ChainState, Cursor, Lane};
 
     #[test]
+    fn each_view_has_f_deputies_other_than_its_leader_and_every_member_is_often_the_first() {
+        let committee = &Fixture::new(31).committee;
+        let mut firsts = [0; 31];
+        for view in (0..12_400).map(View) {
+            let deputies = deputies(committee, view);
+            let members = MemberSet::from_iter(deputies.iter().copied());
+            assert!(members.len() == 10 && !members.contains(leader(committee, view)));
+            firsts[deputies[0].index()] += 1;
+        }
+        assert!(firsts.iter().all(|count| (300..500).contains(count)), "{firsts:?}");
+    }
+
+    #[test]
     fn ten_who_lead_in_a_row_once_do_not_do_so_again() {
         let committee = &Fixture::new(31).committee;
         let leaders = Vec::from_iter((0..31 * 100).map(|view| leader(committee, View(view))));
