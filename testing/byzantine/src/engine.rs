@@ -111,7 +111,7 @@ impl ByzantineEngine {
         let send = |(to, message)| Action::Send(Recipient::One(to), message);
         self.actions.extend(messages.into_iter().map(send));
         if !transactions.is_empty() {
-            self.replica.handle(Event::Submit(transactions), now);
+            self.replica.handle(self.attacker.submit(transactions), now);
         }
     }
 
@@ -123,7 +123,7 @@ impl ByzantineEngine {
             let (messages, transactions) = flooder.on_tick(status, now);
             let send = |message| Action::Send(Recipient::All, message);
             self.actions.extend(messages.into_iter().map(send));
-            self.replica.handle(Event::Submit(transactions), now);
+            self.replica.handle(self.attacker.submit(transactions), now);
         }
     }
 }

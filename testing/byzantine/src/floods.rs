@@ -7,8 +7,8 @@ use larkspur_proof::{
     Committee, Digest, Height, MemberId, Transaction, TransactionDraft, Via, codec::Codec,
 };
 use larkspur_protocol::{
-    Acknowledgements, Block, BlockId, Bundle, BundleRef, Cursor, Event, Keys, LaneClaim, LaneSet,
-    Load, Message, Now, Progress, Qc, Rank, Sign, Statement, Status,
+    Acknowledgements, Block, BlockId, Bundle, BundleRef, Cursor, Event, Keys, Lane, LaneClaim,
+    LaneSet, Load, Message, Now, Progress, Qc, Rank, Sign, Statement, Status,
 };
 
 use crate::{engine::TICK_MS, well_signed};
@@ -94,7 +94,7 @@ impl Flooder {
             Flood::Junk => self.junk(block).into_iter().collect(),
             Flood::Lane => {
                 let room =
-                    Load::lane_limit(&self.committee).transactions - status.lane.transactions;
+                    Load::lane_limit(&self.committee).saturating_sub(status.lane).transactions;
                 return (Vec::new(), vec![self.transaction(now); room]);
             }
         };
@@ -121,11 +121,11 @@ impl Flooder {
 
     /// In every lane, and beyond any cursor that a log will pass.
     fn made_up_names(&self) -> Vec<BundleRef> {
-        let name = |member: MemberId| {
+        let name = |lane| {
             let cursor = Cursor { incarnation: u64::MAX, sequence: rand::random() };
-            BundleRef { lane: member.into(), cursor, ..BundleRef::default() }
+            BundleRef { lane, cursor, ..BundleRef::default() }
         };
-        let lanes = Vec::from_iter(self.committee.ids()).into_iter().cycle();
+        let lanes = Lane::all(self.committee.size()).cycle();
         lanes.take(Acknowledgements::MAX_NAMES).map(name).collect()
     }
 
