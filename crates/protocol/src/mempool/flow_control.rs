@@ -2,7 +2,8 @@
 //!
 //! A light lane has a fixed room, so what reaches the chain unchecked is always little. A bulk lane is
 //! paced by its own acknowledgements, which follow the work on its bundles. So whatever is short, links
-//! or CPUs, the queue stands before the chain, where light traffic passes it. No leader is in that loop.
+//! or CPUs, the queue stands before the chain, where light traffic passes it. No leader is in that loop,
+//! unless the chain falls far behind.
 
 use std::collections::VecDeque;
 
@@ -108,8 +109,10 @@ impl FlowControl {
     }
 }
 
+/// An overload lengthens the present round trip, so that counts only for a route that has grown much longer.
 fn credit_span_ms(cx: &Context) -> u64 {
-    LEAST_CREDIT_MS.max(CREDIT_ROUND_TRIPS * cx.round_trip_ms)
+    let trip_ms = cx.peers.least_quorum_trip_ms().max(cx.round_trip_ms / 3);
+    LEAST_CREDIT_MS.max(CREDIT_ROUND_TRIPS * trip_ms)
 }
 
 impl Mempool {
@@ -146,9 +149,11 @@ impl Mempool {
         let acknowledged = bulk.sent_load().saturating_sub(unacknowledged);
         // The two share the limit, of which the light lane always has its usual part.
         let left = limit.saturating_sub(with_reserve(LIGHT_ROOM));
+        let is_taking = u64::from(!self.is_chain_behind(cx, safety));
         let most = [
             with_reserve(light_room).within(limit.saturating_sub(bulk.load().within(left))),
             (acknowledged + flow_control.bulk_credit(cx))
+                .scaled(is_taking, 1)
                 .within(left.within(limit.saturating_sub(light.load()))),
         ];
         let mut credit = Credit { held: [light.load(), bulk.load()], most, light_room };
@@ -164,6 +169,18 @@ impl Mempool {
             (credit.held[lane], credit.most[lane]) = (Credit::ANY, Load::default());
         }
         credit
+    }
+
+    /// Whether the log has grown while an own bulk bundle was long available and uncommitted. The chain is
+    /// then slower than the acknowledgements, and more should wait in admission, where it can be refused.
+    /// A log that stands still shows nothing, so the lane goes on working through a failed view.
+    fn is_chain_behind(&self, cx: &Context, safety: &Safety) -> bool {
+        let lane = Lane::bulk(cx.me);
+        let committed = safety.committed_state().cursor(lane).unwrap_or_default();
+        let next = self.pool[lane].availability.next_tallies(committed);
+        let most_ms = credit_span_ms(cx) / 2 + 2 * cx.block_ms();
+        next.filter_map(|(_, tally)| tally.acknowledged_ms)
+            .any(|since_ms| since_ms + most_ms <= self.flow_control.appended_ms)
     }
 
     /// How much its bulk lane may have that a quorum has not acknowledged.

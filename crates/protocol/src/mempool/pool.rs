@@ -18,6 +18,8 @@ use crate::scale::Growth;
 
 /// How long a lane that forged a signature is not acknowledged.
 const BARRED_MS: u64 = 60_000;
+/// A light lane that has had no acknowledgement for this long may open an incarnation without room.
+const STUCK_MS: u64 = 500;
 
 /// One lane, as this member sees it.
 pub struct PooledLane {
@@ -199,8 +201,8 @@ impl Pool {
     }
 
     /// Acknowledgements (L4): promises to keep a light lane's next bundle, if it continues the lane and
-    /// fits in its `room`. One that the log can take next needs none, as what a restart left behind may
-    /// fill the room.
+    /// fits in its `room`. What a restart left behind may fill that. So the bundle that the log needs next
+    /// takes no room, nor does the first of an incarnation if it is empty or the lane is stuck.
     pub fn acknowledge(
         &mut self,
         member: MemberId,
@@ -211,9 +213,16 @@ impl Pool {
         let name = *lane.unacknowledged(now_ms).next()?.0.name();
         let before =
             name.cursor.sequence.checked_sub(1).map(|sequence| Cursor { sequence, ..name.cursor });
-        let is_next = before.is_none() || name.cursor == sequenced;
-        let follows = before.is_some_and(|before| lane.acknowledged.at(before).is_some());
-        (is_next || (follows && (lane.acknowledged.load() + name.load).fits(room))).then(|| {
+        let has_room = (lane.acknowledged.load() + name.load).fits(room);
+        let may_promise = match before {
+            Some(before) => {
+                name.cursor == sequenced || (has_room && lane.acknowledged.at(before).is_some())
+            }
+            None => {
+                has_room || name.load.transactions == 0 || lane.promised_ms + STUCK_MS <= now_ms
+            }
+        };
+        may_promise.then(|| {
             lane.promise(name.cursor, now_ms);
             name
         })

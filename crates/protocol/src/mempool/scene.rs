@@ -20,6 +20,8 @@ pub const START: [Cursor; 2 * SIZE] = [Cursor { incarnation: 0, sequence: 0 }; _
 pub struct Scene {
     fixture: Fixture,
     pub pool: Pool,
+    /// When bundles are acknowledged.
+    pub now_ms: u64,
     selector: Selector,
     /// Without punctual members, no bundle is scarce.
     pub punctual: MemberSet,
@@ -35,6 +37,7 @@ impl Scene {
         Self {
             pool: Pool::new(&fixture.committee),
             fixture,
+            now_ms: 0,
             selector: Selector::default(),
             punctual: MemberSet::default(),
             budget_bytes: 0,
@@ -62,7 +65,7 @@ impl Scene {
     }
 
     pub fn acknowledge(&mut self, room: Load) -> Vec<BundleRef> {
-        iter::from_fn(|| self.pool.acknowledge(LANE, (START[0], room), 0)).collect()
+        iter::from_fn(|| self.pool.acknowledge(LANE, (START[0], room), self.now_ms)).collect()
     }
 
     pub fn say(&mut self, members: u8, word: Word, name: BundleRef) {
