@@ -102,8 +102,9 @@ fn known_issue_a_member_that_needs_a_batch_which_nobody_has_never_catches_up() {
         let outcome = run(&scenario, Options { only: vec![Promise::Settled], trace: false });
         let began_ms = outcome.published.values().next().unwrap().header.log_time_ms;
         let mut times_ms = outcome.published.values().map(|it| it.header.log_time_ms - began_ms);
-        // Once member 0 is dead, every certificate needs member 3.
-        times_ms.any(|at_ms| (72_000..90_000).contains(&at_ms))
+        // Once member 0 is dead, every certificate needs member 3. When the ledger is back, that may vote
+        // for a block of 5 s earlier (V7).
+        times_ms.any(|at_ms| (72_000..84_000).contains(&at_ms))
     };
     assert!(signs_again(Fault::Wipe));
     assert!(signs_again(Fault::Crash(LastWrite::Kept)), "it waits for a batch that nobody has");
