@@ -1,5 +1,7 @@
 # 2642. Fewer checks under a high load
 
+**On 31 machines one spare lost, and the default is two again** ([2764](2764-where-the-time-goes-with-bare-parts.md)). A busy member still leaves its spare checks out.
+
 ## The problem
 
 On machines without IFMA, checks of signatures are the limit: 3.1 of a member's cores at 310,000 a second, with 13 ms of waiting for a thread ([2763](2763-two-lanes-against-the-window-on-31-machines.md)).

@@ -286,7 +286,7 @@ These twenty decisions still shape the design. The sections after this one list 
 - [2662](2662-verify-sums-of-shares-on-the-pool.md) Pairings leave the replica's thread, which then does a third less.
 - [2440](2440-check-signatures-on-arrival.md) Signatures are checked when a bundle arrives, which saves 3 to 20 ms in the simulator, and costs 13% more CPU for checks at a low rate. Fixed rows halved the rate of one busy lane, so its row still turns.
 - [2640](2640-the-verdict-by-acknowledgements-built-and-not-kept.md) Built and not kept: f+1 acknowledgements as the verdict on a bulk bundle. It was safe, and its bounds had three faults of progress.
-- [2642](2642-fewer-checks-under-a-high-load.md) Under a high load a lane has one spare checker, and none at a busy member. Every check is shared among threads.
+- [2642](2642-fewer-checks-under-a-high-load.md) Under a high load a busy member leaves out its spare checks. One spare in place of two was undone. Every check is shared among threads.
 
 ## Testing
 
@@ -344,6 +344,7 @@ These twenty decisions still shape the design. The sections after this one list 
 - [2760](2760-bbr-only-where-packets-are-lost.md) A link moves to BBR when the kernel says that it loses packets, and that is now the default.
 - [2761](2761-why-slow-machines-got-worse.md) Slow machines had got worse, probably because large groups of signatures looked like a queue.
 - [2763](2763-two-lanes-against-the-window-on-31-machines.md) On 31 machines the window beat two lanes, and stays.
+- [2764](2764-where-the-time-goes-with-bare-parts.md) Where the time goes on 31 machines without IFMA: in checks, and in serving a region that returns.
 - [2762](2762-a-heavy-client-leaves-slow-members.md) The Rust SDK counts a slow member as farther by a part of its excess, so that a heavy client leaves it too.
 - [2540](2540-split-the-command-line.md) The command line is two libraries and an empty binary, so an edit to the protocol compiles a third less.
 
