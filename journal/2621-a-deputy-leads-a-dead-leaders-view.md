@@ -32,7 +32,7 @@ It has not been timed on separate machines.
 
 - A member counted its own suspicion only after it had looked for a deputy. If that suspicion completed the quorum, it timed out instead. A unit test found it, after over 2,000 seeds had not, as it only costs time.
 - Three stories of old disks relied on a silent leader's view timing out, and one then never ended. Their leader now answers pings.
-- The oracle takes a failed view for an honest leader's only if both its own leader and the one followed are healthy.
+- The oracle at first excused a failed view if the deputy that a member followed was faulty. That would have hidden a healthy leader that was passed over, as a review found. It now goes by the view's own leader alone.
 
 ## What is left
 

@@ -105,11 +105,9 @@ impl World<'_> {
     /// An honest member has left its view by a TC. Views also fail while members get in sync.
     pub(super) fn note_failed_view(&mut self, host: usize, left: &Status) {
         let is_calm = self.timely.is_some_and(|it| self.now_ms > it.since_ms + SETTLING_MS);
-        // A view whose own leader is faulty can fail whoever stands in (T12).
-        let leaders = [left.leader, leader(&self.keyring_of(host).fixture.committee, left.view)];
-        if !left.voting
-            || leaders.iter().any(|&it| self.impaired().contains(self.machine_of(host, it)))
-        {
+        // The view's own leader counts, whichever deputy the member has followed (T12).
+        let leader = leader(&self.keyring_of(host).fixture.committee, left.view);
+        if !left.voting || self.impaired().contains(self.machine_of(host, leader)) {
             return;
         }
         self.outcome.deposed.extend(is_calm.then_some(left.view));
