@@ -12,7 +12,7 @@ The store now says which files lack only a proof. `PruningGate::prove` checks th
 | A follower writes nothing until the mark is there | It is simpler still, but a documented command would silently stop archiving. |
 | Hold the directory open, and write relative to it | `object_store` takes only paths. A write that races with an unmount still lands under the mount point, but nobody believes it now, as `head` no longer stands for the mark. |
 | Verify when a chunk is due, and only look again at the deletion | That keeps two mechanisms, and the data's check stays old. The follower does work so, as its reading back also repairs, and its scrub reads all the data again and again. |
-| Keep the note for the chunk that is pruned in part | Logs are suffixes. So whoever has a chunk's first batches has the rest, and if nobody does, lost headers can never be written again. That needs no memory. A chunk that has lost only its data is now waited for, as its writer can salvage it. |
+| Keep the note for the chunk that is pruned in part | Logs are suffixes. So whoever has a chunk's first batches has the rest, and if nobody does, lost headers can never be written again. The store knows whether it has ever pruned, which is all the memory that it takes. At first we left even that out, and a review showed that a log which began amid a chunk could then lose batches that were never proved. A chunk that has lost only its data is now waited for, as its writer can salvage it. |
 
 None of those was built.
 

@@ -185,7 +185,7 @@ impl Custody {
         for archive in self.archives.all.iter() {
             headers.push(archive.verified_header(Chunk::of(from).last()));
         }
-        let depth = Depth { reads_whole, is_pruning: false };
+        let depth = Depth { reads_whole, has_pruned: false };
         match headers.filter_map(ready).next().await {
             Some(last) => self.archives.have(self.copies, (from, &last), depth).await,
             None => false,

@@ -155,8 +155,9 @@ impl PruningGate {
                 // The node no longer serves what any store has pruned, so nobody could archive it again.
                 let starts = self.stores.iter().filter_map(|it| Some(*it.heights()?.start()));
                 let from = starts.fold(first, Height::max);
+                let has_pruned = self.stores.iter().any(Reader::has_pruned);
                 let awaited = self.awaited.borrow().filter(|it| it.last() >= from);
-                checks.last_archived(from..=last, (settled, is_urgent), awaited).await
+                checks.last_archived(from..=last, (settled, is_urgent, has_pruned), awaited).await
             }
         };
         self.awaited.send_replace(awaited);
@@ -173,7 +174,7 @@ impl<F: Future<Output = Option<Header>>, H: Fn(Height) -> F, W: Fn(Chunk) -> boo
     async fn last_archived(
         &self,
         heights: RangeInclusive<Height>,
-        (settled, is_urgent): (Height, bool),
+        (settled, is_urgent, has_pruned): (Height, bool, bool),
         awaited: Option<Chunk>,
     ) -> (Height, Option<Chunk>) {
         let (first, last) = heights.into_inner();
@@ -183,7 +184,7 @@ impl<F: Future<Output = Option<Header>>, H: Fn(Height) -> F, W: Fn(Chunk) -> boo
                 return None;
             }
             let (last, began) = ((self.own_header)(chunk.last()).await?, Instant::now());
-            let depth = Depth { reads_whole: (self.reads_whole)(chunk), is_pruning: true };
+            let depth = Depth { reads_whole: (self.reads_whole)(chunk), has_pruned };
             let has = self.archives.have(self.copies, (from, &last), depth).await;
             if has && depth.reads_whole && !is_urgent {
                 let since_ms = (self.own_header)(from).await.map_or(u64::MAX, |it| it.log_time_ms);
@@ -226,8 +227,8 @@ fn rest(work: Duration, span: Duration) -> Duration {
 #[derive(Clone, Copy)]
 pub(crate) struct Depth {
     pub reads_whole: bool,
-    /// The node's log begins at the first height that is checked, or will once it has pruned.
-    pub is_pruning: bool,
+    /// The node has pruned up to the first height that is checked, and so has proved its chunk once.
+    pub has_pruned: bool,
 }
 
 impl Archives {
@@ -267,7 +268,7 @@ impl Archive {
             // Whoever has the chunk's first batches has these too. If nobody does, it can never be
             // written again, and to wait for it would stop pruning for good.
             Err(Error { object, fault })
-                if depth.is_pruning
+                if depth.has_pruned
                     && from > chunk.first()
                     && object == Object::Headers(chunk)
                     && fault.is_repairable() =>

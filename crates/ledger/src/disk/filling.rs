@@ -4,6 +4,7 @@
 //! New batches get their second copy in its directory's `recent/`, until the store has caught up.
 
 use std::{
+    cell::Cell,
     path::PathBuf,
     sync::{
         Arc, Mutex,
@@ -111,6 +112,8 @@ pub(super) struct Filler {
     /// The unsettled batches of the start that are yet to be copied: after one height, up to another.
     unsettled: (Height, Height),
     recent: Recent,
+    /// The last height whose ids it has added.
+    indexed: Cell<Height>,
 }
 
 impl Filler {
@@ -130,7 +133,8 @@ impl Filler {
         copy.lag.is_behind.store(true, SeqCst);
         copy.lag.lacks_unsettled.store(unsettled.0 < unsettled.1, SeqCst);
         tracing::warn!(dir = %dir.display(), "copying the other batches while the ledger serves");
-        Self { recent: Recent::new(&dir), writers, stores, behind, dir, unsettled }
+        let (recent, indexed) = (Recent::new(&dir), Cell::default());
+        Self { recent, indexed, writers, stores, behind, dir, unsettled }
     }
 
     /// Returns whether the store has caught up. After a failure it may be called again.
@@ -151,7 +155,8 @@ impl Filler {
             self.add_trees(&group);
         }
         if copy.reader.newest() < end {
-            return recent::remove_through(&self.dir, copy.reader.newest()).map(|()| false);
+            return recent::remove_through(&self.dir, &stores, copy.reader.newest())
+                .map(|()| false);
         }
         // Little has come meanwhile, and nothing more can while the lock is held.
         let mut writers = self.writers.lock().expect(NO_PANIC);
@@ -166,7 +171,7 @@ impl Filler {
         writers.behind = None;
         drop((unindexed, writers));
         tracing::info!(dir = %self.dir.display(), "both directories have every batch again");
-        if let Err(error) = recent::remove(&self.dir) {
+        if let Err(error) = recent::remove(&self.dir, &stores) {
             tracing::warn!(%error, "the next start will delete the rest of `recent`");
         }
         Ok(true)
@@ -188,7 +193,11 @@ impl Filler {
 
     fn indexed(&self, group: Vec<Batch>) -> Vec<Batch> {
         let ids = &self.stores.0[self.behind].ids;
-        group.iter().for_each(|batch| ids.add(batch.header(), &batch.entries));
+        // A step whose write failed has added some already.
+        for batch in group.iter().filter(|it| it.header().height > self.indexed.get()) {
+            ids.add(batch.header(), &batch.entries);
+            self.indexed.set(batch.header().height);
+        }
         group
     }
 

@@ -136,7 +136,7 @@ impl Disk {
         for (at, dir) in dirs.both().into_iter().enumerate() {
             recent::repair_from(dir, batches.reader())?;
             if behind != Some(at) {
-                recent::remove(dir)?;
+                recent::remove(dir, &batches.reader().stores)?;
             }
         }
 

@@ -16,7 +16,10 @@ use larkspur_proof::{
 };
 use larkspur_store::durable::{AppendFile, sync_name};
 
-use super::{At, Batches, DiskError, stores::is_full_group};
+use super::{
+    At, Batches, DiskError,
+    stores::{Stores, is_full_group},
+};
 
 const FOLDER: &str = "recent";
 const WINDOW: u64 = 1_024;
@@ -73,15 +76,21 @@ fn files(dir: &Path) -> Result<Vec<(Height, PathBuf)>, DiskError> {
     Ok(entries.into_iter().filter_map(with_end).collect())
 }
 
-/// Deletes the files that the store in `dir` has passed, as it reaches `stored`.
-pub(super) fn remove_through(dir: &Path, stored: Height) -> Result<(), DiskError> {
-    let mut passed = files(dir)?.into_iter().filter(|&(end, _)| end <= stored);
-    passed.try_for_each(|(_, path)| fs::remove_file(&path).at(&path))
+/// Whether either store lacks a batch of the window that ends there.
+fn is_wanted(stores: &Stores, end: Height) -> bool {
+    stores.wanted_below(end.next(), 1).is_some_and(|it| it.0.plus(WINDOW) > end)
 }
 
-/// Deletes the folder, once the store in `dir` has caught up.
-pub(super) fn remove(dir: &Path) -> Result<(), DiskError> {
-    remove_through(dir, Height(u64::MAX))?;
+/// Deletes the files that the store in `dir` has passed, as it reaches `stored`. One that may have
+/// the last copy of a batch stays, for the next start.
+pub(super) fn remove_through(dir: &Path, stores: &Stores, stored: Height) -> Result<(), DiskError> {
+    let is_spare = |&(end, _): &(Height, _)| end <= stored && !is_wanted(stores, end);
+    files(dir)?.into_iter().filter(is_spare).try_for_each(|(_, it)| fs::remove_file(&it).at(&it))
+}
+
+/// The same for all, and then the folder, once the store in `dir` has caught up.
+pub(super) fn remove(dir: &Path, stores: &Stores) -> Result<(), DiskError> {
+    remove_through(dir, stores, Height(u64::MAX))?;
     // It is usually missing, and may hold an operator's file.
     _ = fs::remove_dir(dir.join(FOLDER));
     Ok(())
@@ -91,11 +100,12 @@ pub(super) fn remove(dir: &Path) -> Result<(), DiskError> {
 pub(super) fn repair_from(dir: &Path, batches: &Batches) -> Result<(), DiskError> {
     let (stores, mut group) = (&batches.stores, Vec::new());
     for (end, path) in files(dir)? {
-        if stores.wanted_below(end.next(), 1).is_none_or(|it| it.0.plus(WINDOW) <= end) {
+        if !is_wanted(stores, end) {
             continue;
         }
         let mut file = BufReader::new(File::open(&path).at(&path)?);
         while let Some(batch) = read(&mut file).at(&path)? {
+            // A lost header must not stop the start. The batch stays wanted, and so its file stays.
             let height = batch.header().height;
             if stores.wants(height) && batches.header(height).is_ok_and(|it| it == *batch.header())
             {

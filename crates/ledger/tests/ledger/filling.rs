@@ -141,6 +141,8 @@ async fn what_settles_during_the_copy_outlasts_the_loss_of_the_other_directory_t
     stage.ledger.start().unwrap();
     stage.assert_settled(1..3).await;
     assert_eq!(stage.inclusion(0).await, Err(Code::Internal));
+    let kept = fs::read_dir(stage.ledger.file(lost).join("recent")).map_or(0, Iterator::count);
+    assert!(kept > 0, "it has deleted files of a window in which the stores lack a batch");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
