@@ -44,6 +44,9 @@ pub struct CommitteeFile {
     /// In version 3, the scheme of each kind of key.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub schemes: Option<Schemes>,
+    /// In version 3, and only if the network has chosen it: see [`Committee::copies`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub copies: Option<u32>,
     /// The base ledger.
     pub ledger: LedgerEntry,
     /// In version 3, the latest successions of the ledger's key. The last names the present one.
@@ -86,8 +89,18 @@ impl CommitteeFile {
         (self.ledger.id, self.ledger_successions) = (LedgerId::Key(key), Some(successions));
     }
 
+    /// Chooses [`Committee::copies`], which takes version 3. The file must name its protocol.
+    pub fn set_copies(&mut self, copies: u32) {
+        (self.schemes, self.copies) = (Some(self.schemes()), Some(copies));
+        (self.version, self.needs_release) = (Self::VERSION_WITH_SCHEMES, Some(true));
+        self.ledger_successions.get_or_insert_default();
+    }
+
     /// Checks that its version is the one that has its keys.
     fn check_version(&self) -> Result<(), Error> {
+        if self.copies.is_some() && self.schemes.is_none() {
+            return Err(Error::Committee("`copies` needs the other keys of version 3".into()));
+        }
         let of_third = (self.needs_release, self.schemes, &self.ledger_successions);
         let (format, expected) = match (self.protocol, of_third) {
             (None, (None, None, None)) => ("a committee file without `protocol`", Self::VERSION),
@@ -117,6 +130,7 @@ impl CommitteeFile {
         };
         self.ledger.id.write(&mut details);
         self.members.iter().for_each(|member| member.write_identity(&mut details));
+        self.copies.inspect(|copies| copies.write(&mut details));
         Some(domain.hash(&details))
     }
 
@@ -401,6 +415,37 @@ impl Committee {
     /// The least number such that any two sets of it share f+1 members: 2f+1 when n = 3f+1.
     pub fn quorum(&self) -> usize {
         (self.size() + self.max_faulty()) / 2 + 1
+    }
+
+    /// How many members store each payload before its block can be certified: a quorum, unless the
+    /// file's key `copies` says otherwise. A value outside [`Self::check_copies`] counts as a quorum.
+    ///
+    /// Fewer copies let a slow member vote from a ninth of the bytes, which about doubles what 31
+    /// members can sequence. They are off by default because a payload then survives only `copies` − 1
+    /// faulty members or lost disks until it is settled, and losing one ends the network. Choose them
+    /// only for a load that the slowest link of a quorum cannot carry (journal 2880).
+    pub fn copies(&self) -> usize {
+        let chosen = self.file.copies.filter(|_| self.check_copies().is_ok());
+        chosen.map_or(self.quorum(), |copies| copies as usize)
+    }
+
+    /// Whether [`Self::copies`] is less than a quorum.
+    pub fn has_fewer_copies(&self) -> bool {
+        self.copies() < self.quorum()
+    }
+
+    /// Checks that the file's `copies`, if it has that key, is from f+2 to a quorum. Members need that.
+    /// A verifier takes any value, as no proof depends on it.
+    pub fn check_copies(&self) -> Result<(), Error> {
+        let (least, most, size) = (self.max_faulty() + 2, self.quorum(), self.size());
+        match self.file.copies {
+            Some(copies) if !(least..=most).contains(&(copies as usize)) => {
+                Err(Error::Committee(format!(
+                    "copies is {copies}, and with {size} members it must be from {least} to {most}"
+                )))
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Every member's number.

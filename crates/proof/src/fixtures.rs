@@ -78,6 +78,15 @@ impl Fixture {
         Self { committee, ..self.clone() }
     }
 
+    /// The same committee, with the key `copies`.
+    pub fn with_copies(&self, copies: u32) -> Self {
+        let mut file = self.committee.file().clone();
+        file.protocol.get_or_insert(11);
+        file.set_copies(copies);
+        let committee = Arc::new(Committee::new(file).expect("the fixture is valid"));
+        Self { committee, ..self.clone() }
+    }
+
     /// The round as this committee's ledger would make it final.
     pub fn finalize(&self, round: RoundHeader) -> FinalRound {
         match self.committee.file().ledger.id {
@@ -123,6 +132,7 @@ impl Fixture {
             parameters: Parameters::default(),
             needs_release: None,
             schemes: None,
+            copies: None,
             ledger_successions: None,
             ledger: LedgerEntry {
                 id: LedgerId::Key(ledger.public().into()),

@@ -170,7 +170,8 @@ impl Plan {
     /// The next committee, if the plan is for `current`. It checks no signature, nor the expiry.
     pub fn next(&self, current: &Committee) -> Result<Committee, PlanError> {
         self.check_current(current)?;
-        current.successor(&self.next_file).map_err(PlanError::Successor)
+        let next = current.successor(&self.next_file).map_err(PlanError::Successor)?;
+        next.check_copies().map(|()| next).map_err(PlanError::Successor)
     }
 
     /// Adds the approval of the member of `current` that has this identity key.

@@ -239,6 +239,7 @@ impl Layout {
             parameters: plan.parameters,
             needs_release: None,
             schemes: None,
+            copies: None,
             ledger_successions: None,
             ledger: LedgerEntry { id, url: plan.ledger_url.clone() },
             members: keys.iter().zip(&plan.members).enumerate().map(entry).collect(),

@@ -76,6 +76,7 @@ pub fn assemble(args: AssembleArgs, output: Output) -> Result {
         parameters: args.parameters.into(),
         needs_release: None,
         schemes: None,
+        copies: None,
         ledger_successions: None,
         ledger,
         members: members.collect::<anyhow::Result<_>>()?,

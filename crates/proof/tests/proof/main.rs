@@ -1,6 +1,7 @@
 //! The formats under attack, against plain definitions, and pinned to the published vectors.
 
 mod attacks;
+mod copies;
 mod early;
 mod encodings;
 mod entries;
