@@ -9,4 +9,7 @@ if ! command -v npm >/dev/null; then
   exit 1
 fi
 npm ci --ignore-scripts --no-audit --no-fund --loglevel error
+# The package's wrapper exits with 0 whatever forge does, which would hide every failed test and lint.
+# npm has installed one binary, for this platform.
+ln -sf "$PWD"/node_modules/@foundry-rs/forge-*/bin/forge node_modules/.bin/forge
 node_modules/.bin/forge --version >/dev/null

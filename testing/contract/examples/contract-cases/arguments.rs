@@ -2,8 +2,8 @@
 
 use blst::min_sig::{PublicKey, Signature};
 use larkspur_proof::{
-    CertifiedHeader, Committee, CommitteeFile, Digest, Domain,
-    codec::{Codec, length},
+    CertifiedHeader, Committee, CommitteeFile, Digest,
+    codec::Codec,
     merkle::{History, Path},
 };
 use serde_json::{Value, json};
@@ -18,23 +18,18 @@ pub fn join(mut first: Value, second: Value) -> Value {
     first
 }
 
-/// What the constructor takes of a committee file. `details` is for `postClosing`.
+/// What the constructor takes of a committee file. `details` is for `postClosing`, whose files all have it.
 pub fn committee(file: &CommitteeFile) -> Value {
-    let (mut keys, mut details) = (Vec::new(), file.protocol.unwrap_or(0).to_bytes());
-    details.push(0);
-    file.ledger.key().unwrap().write(&mut details);
+    let mut keys = Vec::new();
     for member in &file.members {
         keys.extend(PublicKey::uncompress(&member.certifying_key.0).unwrap().serialize());
-        length(member.name.len()).write(&mut details);
-        details.extend(member.name.as_bytes());
-        member.identity_key.write(&mut details);
     }
     json!({
         "network": hex(file.network.0),
         "epoch": file.epoch,
         "limits": hex(file.parameters.to_bytes()),
         "keys": hex(keys),
-        "details": hex(Domain::new("larkspur/committee-details/v1").hash(&details).0),
+        "details": hex(file.details().unwrap_or_default().0),
     })
 }
 
