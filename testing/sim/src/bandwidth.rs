@@ -24,9 +24,9 @@ pub struct Connection {
 }
 
 pub struct Bandwidth<T> {
-    bytes_per_ms: u64,
-    hosts: usize,
-    /// The hosts that have less, each with its own bytes in a millisecond.
+    /// For each host.
+    bytes_per_ms: Vec<u64>,
+    /// The hosts that have less for now, each with its own bytes in a millisecond.
     slow_hosts: Vec<(usize, u64)>,
     slow_start_ms: u64,
     /// With a slow start, the bytes a second that each connection for payloads has come to.
@@ -44,10 +44,10 @@ pub fn wire_bytes(message: &Message) -> u64 {
 }
 
 impl<T> Bandwidth<T> {
-    pub fn new(mbit: u64, hosts: usize) -> Self {
+    /// Takes each host's Mbit/s.
+    pub fn new(mbit: impl IntoIterator<Item = u64>) -> Self {
         Self {
-            bytes_per_ms: mbit * 1_000 / 8,
-            hosts,
+            bytes_per_ms: mbit.into_iter().map(|mbit| mbit * 1_000 / 8).collect(),
             slow_hosts: Vec::new(),
             slow_start_ms: 0,
             rates: BTreeMap::new(),
@@ -95,8 +95,8 @@ impl<T> Bandwidth<T> {
     pub fn advance(&mut self) -> Vec<(Connection, T)> {
         let mut complete = Vec::new();
         // The uplinks come first, and then the downlinks.
-        let mut left = vec![self.bytes_per_ms; 2 * self.hosts];
-        let hosts = self.hosts;
+        let mut left = self.bytes_per_ms.repeat(2);
+        let hosts = self.bytes_per_ms.len();
         for &(host, bytes) in &self.slow_hosts {
             (left[host], left[hosts + host]) = (bytes, bytes);
         }
@@ -140,7 +140,7 @@ mod tests {
 
     /// When each of these transfers ends at 1,000 bytes a millisecond, if all begin at once.
     fn ends_ms(transfers: &[(usize, usize, bool, u64)]) -> Vec<u64> {
-        let (mut bandwidth, mut ends_ms) = (Bandwidth::new(8, 4), vec![0; transfers.len()]);
+        let (mut bandwidth, mut ends_ms) = (Bandwidth::new([8; 4]), vec![0; transfers.len()]);
         for (nth, &(from, to, is_bulk, bytes)) in transfers.iter().enumerate() {
             bandwidth.push(Connection { from, to, is_bulk }, bytes, nth);
         }
@@ -158,7 +158,7 @@ mod tests {
 
     #[test]
     fn a_cold_connection_takes_longer_for_its_first_megabyte_than_for_its_second() {
-        let mut bandwidth = Bandwidth::new(1_000, 2).with_slow_start(100);
+        let mut bandwidth = Bandwidth::new([1_000; 2]).with_slow_start(100);
         let connection = Connection { from: 0, to: 1, is_bulk: true };
         (0..2).for_each(|_| bandwidth.push(connection, 1_000_000, ()));
         let ends_ms = Vec::from_iter((1..1_000_u64).filter(|_| !bandwidth.advance().is_empty()));

@@ -1,14 +1,15 @@
 //! One measurement of latency and throughput, on machines like real ones, described by flags.
 
-use std::{collections::BTreeMap, fmt, ops::Range};
+mod figures;
+
+use std::fs;
 
 use clap::Parser;
-use larkspur_proof::{MemberId, MemberSet};
-use larkspur_protocol::{Tuning, View};
+use larkspur_proof::MemberSet;
+use larkspur_protocol::Tuning;
 
-use crate::{
-    Answer, Attack, Fault, Flood, LastWrite, Machines, Outcome, Scenario, Target, Traffic,
-};
+pub use self::figures::{Figures, Latency};
+use crate::{Attack, Fault, Flood, LastWrite, Machines, Scenario, Traffic};
 
 /// Left out of the figures. The load, and the faults that last to the end, begin within it.
 const WARM_UP_MS: u64 = 2_000;
@@ -17,16 +18,17 @@ const FAULT_MS: u64 = WARM_UP_MS + 1_000;
 /// The size of an ordinary transaction, and how much of that is not its payload.
 const TRANSACTION_BYTES: usize = 382;
 const ENVELOPE_BYTES: usize = 126;
-/// The latency promise (P3) is for each period of this length.
-const PROMISE_MS: u64 = 5_000;
 
-/// A committee on one continent, its load, and what goes wrong. Rates are in thousands of
+/// A committee, its load, and what goes wrong. Rates are in thousands of
 /// ordinary transactions a second.
 #[derive(Clone, Debug, Parser)]
 pub struct Experiment {
     /// The size of the committee.
     #[arg(long, default_value_t = 31, value_parser = clap::value_parser!(u8).range(4..=100))]
     members: u8,
+    /// A square CSV table of round trips between regions, in ms [default: four regions of one continent].
+    #[arg(long, value_name = "FILE", value_parser = Topology::read)]
+    topology: Option<Topology>,
     /// Decides the leaders, and all that is left to chance.
     #[arg(long, default_value_t = 0)]
     seed: u64,
@@ -43,6 +45,12 @@ pub struct Experiment {
     /// What each member can send, and what it can receive, in Mbit/s [default: no limit].
     #[arg(long)]
     mbit: Option<u64>,
+    /// Links differ as on real machines, from 42% to 153% of `--mbit`, and checks take up to 1.7 times as long.
+    #[arg(long)]
+    uneven: bool,
+    /// Clients choose members in proportion to their links, as the SDK does in the long run.
+    #[arg(long, requires = "uneven")]
+    clients_follow_links: bool,
     /// What a signature adds to a check, on all of a member's cores.
     #[arg(long, default_value_t = 9)]
     signature_us: u64,
@@ -74,8 +82,8 @@ pub struct Experiment {
     #[arg(long, default_value_t = Tuning::default().term_ms)]
     term_ms: u64,
     /// f members are dead throughout: all of this region, and the lowest numbers of the others.
-    #[arg(long, value_name = "REGION", value_parser = clap::value_parser!(u8).range(..4))]
-    down: Option<u8>,
+    #[arg(long, value_name = "REGION")]
+    down: Option<usize>,
     /// The first leader that is up has half of its CPU, and slow checks, jobs and syncs.
     #[arg(long)]
     sick_leader: bool,
@@ -101,9 +109,12 @@ pub struct Experiment {
     /// How many leaders in a row the outage hits, or the attackers have from view `--from-view`.
     #[arg(long, default_value_t = 1)]
     row: u64,
-    /// The leader is dead for 3 s from a second into the measurement, and region 1 for 5 s from 9 s.
+    /// The leader is dead for 3 s from a second into the measurement, and `--regions` for 5 s from 9 s.
     #[arg(long)]
     failures: bool,
+    /// The regions that fail.
+    #[arg(long, value_delimiter = ',', default_value = "1", requires = "failures")]
+    regions: Vec<usize>,
     /// What f Byzantine members do.
     #[arg(long, value_delimiter = ',')]
     attack: Vec<Attack>,
@@ -122,6 +133,21 @@ pub struct Experiment {
     /// It goes into the attackers' lanes instead.
     #[arg(long, requires = "attack")]
     flood_attackers: bool,
+}
+
+/// One-way delays between regions.
+#[derive(Clone, Debug)]
+struct Topology(Vec<Vec<u64>>);
+
+impl Topology {
+    fn read(path: &str) -> Result<Self, String> {
+        let table = fs::read_to_string(path).map_err(|error| error.to_string())?;
+        let one_way = |cell: &str| cell.trim().parse().map(|trip_ms: u64| trip_ms.div_ceil(2));
+        let rows = table.lines().map(|row| row.split(',').map(one_way).collect());
+        let rows: Vec<Vec<_>> = rows.collect::<Result<_, _>>().map_err(|it| it.to_string())?;
+        let is_square = !rows.is_empty() && rows.iter().all(|row| row.len() == rows.len());
+        is_square.then_some(Self(rows)).ok_or("the table is not square".into())
+    }
 }
 
 /// How members fail suddenly.
@@ -172,7 +198,8 @@ impl Experiment {
             scenario = scenario.with(FAULT_MS, 2_500, &members, fault);
         }
         if self.failures {
-            let region = Vec::from_iter((0..self.members).filter(|member| member % 4 == 1));
+            let fails = |&it: &u8| self.regions.contains(&region_of(&scenario, it));
+            let region = Vec::from_iter((0..self.members).filter(fails));
             scenario = scenario.with(FAULT_MS, 3_000, &leaders[..1], killed);
             scenario = scenario.with(FAULT_MS + 8_000, 5_000, &region, killed);
         }
@@ -215,6 +242,8 @@ impl Experiment {
                 kib_us,
                 slow_start_ms,
                 further_ids: self.scale - 1,
+                are_uneven: self.uneven,
+                clients_follow_links: self.clients_follow_links,
             },
             tuning: Tuning {
                 block_ms,
@@ -223,6 +252,7 @@ impl Experiment {
                 bare_parts_from_mbit: self.bare_parts_from_mbit,
                 ..light.tuning
             },
+            delays_ms: self.topology.clone().map_or(light.delays_ms, |it| it.0),
             bandwidth_mbit: self.mbit,
             signature_us: self.signature_us * self.scale,
             job_us: self.job_us * self.scale,
@@ -236,165 +266,16 @@ impl Experiment {
     fn payload_bytes(&self) -> usize {
         self.scale as usize * TRANSACTION_BYTES - ENVELOPE_BYTES
     }
-
-    /// The figures of a run of [`Self::scenario`].
-    pub fn figures(&self, outcome: &Outcome) -> Figures {
-        let scenario = self.scenario();
-        let measured = WARM_UP_MS..scenario.healed_ms;
-        let answers = outcome.answers.iter().filter(|it| !is_cut_short(&scenario, it));
-        let answers = Vec::from_iter(answers);
-        let sent_in = |period: Range<u64>| {
-            Latency::of(answers.iter().copied().filter(|it| period.contains(&it.sent_ms)))
-        };
-        let last_start_ms = measured.end.saturating_sub(PROMISE_MS).max(measured.start);
-        let starts_ms = (measured.start..=last_start_ms).step_by(500);
-        let periods = starts_ms.map(|at_ms| sent_in(at_ms..measured.end.min(at_ms + PROMISE_MS)));
-        let all = outcome.answers.iter().chain(&outcome.flood_answers);
-        let ever_confirmed = all.clone().filter_map(confirmed_ms).count().max(1) as f64;
-        let confirmed = all.filter_map(confirmed_ms).filter(|at_ms| measured.contains(at_ms));
-        let views = outcome.views.iter().filter(|(_, it)| measured.contains(&it.at_ms));
-        let mut first_ms = BTreeMap::new();
-        for (&(_, height), &at_ms) in &outcome.published_ms {
-            first_ms.entry(height).and_modify(|it| *it = at_ms.min(*it)).or_insert(at_ms);
-        }
-        let slow = outcome.published_ms.iter().filter(|((host, height), _)| {
-            [&self.slow, &self.sick].iter().any(|it| it.contains(&(*host as u8)))
-                && measured.contains(&first_ms[height])
-        });
-        let mut lags_ms = Vec::from_iter(slow.map(|((_, height), at_ms)| at_ms - first_ms[height]));
-        lags_ms.sort_unstable();
-        let mut times_ms = Vec::from_iter(confirmed.chain([measured.end]));
-        times_ms.sort_unstable();
-        Figures {
-            gap_ms: times_ms.windows(2).map(|it| it[1] - it[0]).max().unwrap_or(self.ms),
-            lag_ms: lags_ms.last().map(|&most_ms| (lags_ms[lags_ms.len() / 2], most_ms)),
-            clients: sent_in(measured.clone()),
-            worst: periods.fold(Latency::default(), Latency::worse),
-            flood: (self.flood > 0).then(|| Latency::of(outcome.flood_answers.iter())),
-            confirmed_per_second: (times_ms.len() - 1) as u64 * self.scale * 1_000
-                / (measured.end - measured.start).max(1),
-            views: views.map(|(view, it)| (*view, it.at_ms - WARM_UP_MS, it.is_after_tc)).collect(),
-            deposed: outcome.deposed.len(),
-            checked: outcome.work.signatures as f64 / ever_confirmed,
-            group: outcome.work.signatures * self.scale / outcome.work.checks.max(1),
-            served: outcome.work.served as f64 / ever_confirmed,
-        }
-    }
 }
 
 /// f members: `first`, then those of `region`, then the lowest numbers.
-fn faulty(scenario: &Scenario, first: &[u8], region: u8) -> Vec<u8> {
+fn faulty(scenario: &Scenario, first: &[u8], region: usize) -> Vec<u8> {
     let mut members = Vec::from_iter(0..scenario.size as u8);
-    members.sort_by_key(|member| (!first.contains(member), member % 4 != region));
+    members.sort_by_key(|&it| (!first.contains(&it), region_of(scenario, it) != region));
     members.truncate(scenario.max_faulty());
     members
 }
 
-/// Whether the member froze or was cut off before it answered. A real client would have gone to another.
-fn is_cut_short(scenario: &Scenario, answer: &Answer) -> bool {
-    let (member, answered_ms) = (MemberId(answer.host as u8), confirmed_ms(answer));
-    scenario.faults.iter().any(|it| {
-        matches!(it.fault, Fault::Pause | Fault::Partition)
-            && matches!(it.target, Target::Members(all) if all.contains(member))
-            && answer.sent_ms < it.at_ms + it.for_ms
-            && answered_ms.is_none_or(|at_ms| at_ms >= it.at_ms)
-    })
-}
-
-fn confirmed_ms(answer: &Answer) -> Option<u64> {
-    answer.confirmed_early_ms.or(answer.confirmed_ms)
-}
-
-/// How long confirmed transactions took from their member, and how many were not confirmed.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Latency {
-    /// The median.
-    pub p50_ms: u64,
-    /// The 99th percentile.
-    pub p99_ms: u64,
-    /// The longest.
-    pub most_ms: u64,
-    /// How many in a thousand were refused, rounded up.
-    pub refused_permille: usize,
-}
-
-impl Latency {
-    fn of<'a>(answers: impl Iterator<Item = &'a Answer>) -> Self {
-        let all = Vec::from_iter(answers.map(|it| Some(confirmed_ms(it)? - it.sent_ms)));
-        let mut waits_ms = Vec::from_iter(all.iter().flatten().copied());
-        waits_ms.sort_unstable();
-        let [p50_ms, p99_ms, most_ms] = [50, 99, 100].map(|percent| {
-            let rank = waits_ms.len().saturating_sub(1) * percent / 100;
-            waits_ms.get(rank).copied().unwrap_or(u64::MAX)
-        });
-        let refused_permille = ((all.len() - waits_ms.len()) * 1_000).div_ceil(all.len().max(1));
-        Self { p50_ms, p99_ms, most_ms, refused_permille }
-    }
-
-    fn worse(self, other: Self) -> Self {
-        Self {
-            p50_ms: self.p50_ms.max(other.p50_ms),
-            p99_ms: self.p99_ms.max(other.p99_ms),
-            most_ms: self.most_ms.max(other.most_ms),
-            refused_permille: self.refused_permille.max(other.refused_permille),
-        }
-    }
-}
-
-impl fmt::Display for Latency {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { p50_ms, p99_ms, most_ms, refused_permille } = *self;
-        if most_ms == u64::MAX {
-            return f.write_str("none confirmed");
-        }
-        let refused = refused_permille as f64 / 10.0;
-        write!(f, "{p50_ms}/{p99_ms} ms, at most {most_ms}, {refused}% refused")
-    }
-}
-
-/// What an [`Experiment`] measured.
-#[derive(Clone, Debug)]
-pub struct Figures {
-    /// The measured clients' latency.
-    pub clients: Latency,
-    /// Each of those figures in the 5 s in which it was worst.
-    pub worst: Latency,
-    /// The longest time in which nothing was confirmed.
-    pub gap_ms: u64,
-    /// How much later than the first member the sick and the slow ones published a batch: the median, and the most.
-    pub lag_ms: Option<(u64, u64)>,
-    /// The flood's.
-    pub flood: Option<Latency>,
-    /// Of both together, in ordinary transactions.
-    pub confirmed_per_second: u64,
-    /// The views that began, how far into the measurement, and whether after a TC.
-    pub views: Vec<(View, u64, bool)>,
-    /// How many healthy leaders lost their views by a TC.
-    pub deposed: usize,
-    /// The signatures that all members checked, for each confirmed transaction. Admission is left out.
-    pub checked: f64,
-    /// How many of them were checked together, on average.
-    pub group: u64,
-    /// The transactions that they served on request, for each confirmed one.
-    pub served: f64,
-}
-
-impl fmt::Display for Figures {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { clients, worst, flood, confirmed_per_second, views, deposed, .. } = self;
-        write!(f, "{clients} | worst 5 s {}/{}", worst.p50_ms, worst.p99_ms)?;
-        write!(f, " | longest gap {} ms", self.gap_ms)?;
-        if let Some((median_ms, most_ms)) = self.lag_ms {
-            write!(f, " | slow members {median_ms} ms behind, at most {most_ms}")?;
-        }
-        if let Some(flood) = flood {
-            write!(f, " | flood {flood}")?;
-        }
-        let Self { checked, group, served, .. } = self;
-        write!(f, " | checked {checked:.1} times in groups of {group}, served {served:.2} times")?;
-        write!(f, " | {confirmed_per_second} a second | {deposed} deposed | views")?;
-        views.iter().try_for_each(|(view, at_ms, is_after_tc)| {
-            write!(f, " {view}@{at_ms}{}", if *is_after_tc { "(TC)" } else { "" })
-        })
-    }
+fn region_of(scenario: &Scenario, member: u8) -> usize {
+    usize::from(member) % scenario.delays_ms.len()
 }

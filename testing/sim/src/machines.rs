@@ -1,5 +1,6 @@
 //! What makes real machines slower than ideal ones: stalls, jitter, and the CPU time that messages take.
 
+use larkspur_proof::TxId;
 use larkspur_protocol::{Action, Event, Message, Recipient};
 
 use crate::rng::mix;
@@ -18,9 +19,25 @@ pub struct Machines {
     /// With limited bandwidth, a connection for payloads starts slowly, and its rate grows e-fold in this
     /// time while it has a queue. With 0, it starts at full speed.
     pub slow_start_ms: u64,
-    /// How many transactions each simulated one stands for beside itself. A bare part has an id for each.
+    /// How many transactions each simulated one stands for beside itself. A bare part or a manifest has an id for each.
     pub further_ids: u64,
+    /// Whether links and CPUs differ as much as those of [`MEASURED`] did.
+    pub are_uneven: bool,
+    /// Whether clients choose members in proportion to their links, as the SDK does in the long run.
+    pub clients_follow_links: bool,
 }
+
+/// 31 virtual machines of eight cores: what each took in, as a percentage of the median of 2.6 Gbit/s,
+/// and how many tenths of a core its host took from it.
+#[rustfmt::skip]
+const MEASURED: [(u64, u64); 31] = [
+    (115, 5), (65, 19), (153, 1), (129, 6), (125, 3), (82, 22), (80, 22), (100, 13),
+    (102, 7), (52, 33), (52, 33), (139, 0), (66, 26), (104, 15), (131, 5), (81, 22),
+    (99, 11), (85, 22), (118, 5), (112, 5), (61, 32), (106, 9), (123, 1), (42, 25),
+    (103, 15), (152, 0), (64, 26), (68, 24), (120, 4), (55, 33), (80, 21),
+];
+/// What a manifest has for each transaction: its id and its size.
+const MANIFEST_ITEM_BYTES: u64 = size_of::<TxId>() as u64 + 4;
 
 impl Machines {
     /// Virtual machines on shared hosts. With these, 31 members on one continent have about the
@@ -32,7 +49,19 @@ impl Machines {
         kib_us: 2,
         slow_start_ms: 0,
         further_ids: 0,
+        are_uneven: false,
+        clients_follow_links: false,
     };
+
+    /// A host's link, as a percentage of the median one.
+    pub(crate) fn link_percent(self, host: usize) -> u64 {
+        if self.are_uneven { MEASURED[host % MEASURED.len()].0 } else { 100 }
+    }
+
+    /// How long a host takes over signatures, as a percentage of what one with all its cores takes.
+    pub(crate) fn check_percent(self, host: usize) -> u64 {
+        if self.are_uneven { 100 * 80 / (80 - MEASURED[host % MEASURED.len()].1) } else { 100 }
+    }
 
     /// For how much longer a host stands still. It draws from no generator, so that it can be asked at any time.
     pub(crate) fn stall_ms(self, seed: u64, host: usize, now_ms: u64) -> u64 {
@@ -52,8 +81,14 @@ impl Machines {
     }
 
     pub(crate) fn further_id_bytes(self, message: &Message) -> u64 {
-        let Message::PartialBatch(batch) = message else { return 0 };
-        size_of_val(batch.entries().ids()) as u64 * self.further_ids
+        let id_bytes = match message {
+            Message::PartialBatch(batch) => size_of_val(batch.entries().ids()) as u64,
+            Message::Manifest(manifest) | Message::FetchedManifest(_, manifest) => {
+                manifest.ids().len() as u64 * MANIFEST_ITEM_BYTES
+            }
+            _ => 0,
+        };
+        id_bytes * self.further_ids
     }
 
     pub(crate) fn receiving_us(self, event: &Event) -> u64 {
@@ -63,6 +98,9 @@ impl Machines {
             Message::Batch(batch) => batch.entries.bytes(),
             Message::PartialBatch(batch) => {
                 batch.data_bytes() + self.further_id_bytes(message) as usize
+            }
+            Message::Manifest(manifest) | Message::FetchedManifest(_, manifest) => {
+                manifest.ids().len() * (MANIFEST_ITEM_BYTES * (1 + self.further_ids)) as usize
             }
             _ => 0,
         };

@@ -77,6 +77,9 @@ enum Command {
     Measure {
         #[command(flatten)]
         experiment: Experiment,
+        /// Print the figures of each second too.
+        #[arg(long)]
+        each_second: bool,
         /// Print all that happens too.
         #[arg(long)]
         trace: bool,
@@ -163,9 +166,14 @@ fn main() -> ExitCode {
             let scenario = Scenario { bandwidth_mbit: mbit, ..candidate.scenario() };
             run_one(&scenario, Options { only: Vec::new(), trace })
         }
-        Command::Measure { experiment, trace } => {
+        Command::Measure { experiment, each_second, trace } => {
             let outcome = run(&experiment.scenario(), Options { only: Vec::new(), trace });
-            println!("{}", experiment.figures(&outcome));
+            let figures = experiment.figures(&outcome);
+            for (at_s, (sent, count)) in figures.seconds.iter().enumerate().filter(|_| each_second)
+            {
+                println!("{at_s:3} s: {count:7} confirmed | sent then: {sent}");
+            }
+            println!("{figures}");
             outcome
                 .violation
                 .inspect(|it| println!("FAILED at {} ms: {it}", outcome.ended_ms))

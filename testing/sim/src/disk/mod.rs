@@ -4,6 +4,7 @@ mod damage;
 
 use std::{
     collections::{BTreeMap, VecDeque},
+    ops::Range,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -108,11 +109,11 @@ impl Disk {
                 let key = if let Source::Body(key, _) = source { Some(key) } else { None };
                 self.written.push(Written::Batch(height, key));
                 if let Source::Body(key, ranges) = source {
-                    let body = self.body(height, key).unwrap_or_default();
-                    let named = ranges.into_iter().map(|at| body.get(at).unwrap_or_default());
+                    let parts = self.body(height, key).map_or(&[][..], |body| &body.parts);
+                    let named = ranges.into_iter().flat_map(|range| slices(parts, range));
                     let meant = batch.entries.transactions().iter().map(|tx| &tx.bytes()[..]);
                     ensure!(
-                        Vec::from_iter(named).concat() == Vec::from_iter(meant).concat(),
+                        are_same_bytes(named, meant),
                         Promise::Contract,
                         "batch {height} is not in its body"
                     );
@@ -151,12 +152,11 @@ impl Disk {
     }
 
     pub fn has_body(&self, height: Height, key: Digest) -> bool {
-        self.bodies.iter().any(|body| (body.height, body.key) == (height, key))
+        self.body(height, key).is_some()
     }
 
-    fn body(&self, height: Height, key: Digest) -> Option<Vec<u8>> {
-        let body = self.bodies.iter().find(|body| (body.height, body.key) == (height, key))?;
-        Some(body.parts.concat())
+    fn body(&self, height: Height, key: Digest) -> Option<&Body> {
+        self.bodies.iter().find(|body| (body.height, body.key) == (height, key))
     }
 
     pub fn last(&self) -> Option<&Header> {
@@ -267,6 +267,35 @@ impl Disk {
         };
         (recovered, ids)
     }
+}
+
+/// That range of the parts, taken one after another.
+fn slices(parts: &[Bytes], range: Range<usize>) -> impl Iterator<Item = &[u8]> {
+    let mut end = 0;
+    parts.iter().filter_map(move |part| {
+        let start = end;
+        end += part.len();
+        part.get(range.start.saturating_sub(start)..range.end.min(end).checked_sub(start)?)
+    })
+}
+
+/// Compares two strings that are cut differently. Members share their buffers, so it seldom reads them.
+fn are_same_bytes<'a>(
+    left: impl Iterator<Item = &'a [u8]>,
+    right: impl Iterator<Item = &'a [u8]>,
+) -> bool {
+    let (mut left, mut right) = (left.filter(|it| !it.is_empty()), right.filter(|it| !it.is_empty()));
+    let (mut next_left, mut next_right) = (left.next(), right.next());
+    while let Some((a, b)) = next_left.zip(next_right) {
+        let common = a.len().min(b.len());
+        let ((a, rest_a), (b, rest_b)) = (a.split_at(common), b.split_at(common));
+        if !std::ptr::eq(a, b) && a != b {
+            return false;
+        }
+        next_left = if rest_a.is_empty() { left.next() } else { Some(rest_a) };
+        next_right = if rest_b.is_empty() { right.next() } else { Some(rest_b) };
+    }
+    next_left.is_none() && next_right.is_none()
 }
 
 /// An index that forgets an id the moment that it may.

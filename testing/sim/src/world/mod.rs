@@ -9,6 +9,7 @@ mod host;
 mod jobs;
 mod liveness;
 mod outside;
+mod parts;
 mod standby;
 mod stepping;
 mod trace;
@@ -94,6 +95,8 @@ pub struct Outcome {
     pub checked: BTreeMap<(usize, u64), usize>,
     /// How much the members did.
     pub work: Work,
+    /// With limited bandwidth, how many bytes each host was sent, and how many it sent.
+    pub bytes: BTreeMap<usize, [u64; 2]>,
     /// How many batches honest members stored with bare parts.
     pub bare_batches: u64,
     /// When each honest host published each batch.
@@ -218,7 +221,8 @@ impl<'a> World<'a> {
             conditions: Vec::new(),
             network: Network::new(scenario, hosts.len(), network),
             bandwidth: scenario.bandwidth_mbit.map(|mbit| {
-                Bandwidth::new(mbit, hosts.len() + 1)
+                let percents = (0..hosts.len()).map(|host| scenario.machines.link_percent(host));
+                Bandwidth::new(percents.chain([100]).map(|percent| mbit * percent / 100))
                     .with_slow_start(scenario.machines.slow_start_ms)
             }),
             ledger: Ledger::new(keyring.fixture.clone()),

@@ -3,7 +3,7 @@
 use larkspur_proof::{Batch, ClosingProof, Height};
 use larkspur_protocol::{Authenticator, Wanted};
 
-use super::World;
+use super::{World, parts::gather};
 
 /// The most batches that it reads in one tick.
 const TICK_BATCHES: u64 = 24;
@@ -55,6 +55,7 @@ impl World<'_> {
     pub(super) fn public_batch(&self, host: usize, height: Height) -> Option<Batch> {
         let posted = self.ledger.batches().get(height.0.checked_sub(1)? as usize);
         let posted = posted.filter(|_| self.reaches_ledger(host));
-        self.sources(host).find_map(|it| it.disk.batch(height)).or(posted).cloned()
+        let served = self.sources(host).find_map(|it| it.disk.batch(height));
+        served.or(posted).cloned().or_else(|| gather(self.sources(host), height))
     }
 }

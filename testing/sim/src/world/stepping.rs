@@ -192,7 +192,8 @@ impl World<'_> {
         let weakness = |fault| if let Fault::WeakCpu(times) = fault { Some(times) } else { None };
         let signature_us = self.scenario.signature_us
             * self.faults_of(host).filter_map(weakness).max().unwrap_or(1);
-        let verify_us = check.transactions() as u64 * signature_us;
+        let percent = self.scenario.machines.check_percent(host);
+        let verify_us = check.transactions() as u64 * signature_us * percent / 100;
         *self.outcome.checked.entry((host, self.now_ms)).or_default() += check.transactions();
         let mut is_forged = false;
         let checked = check.run(|transactions| {
@@ -393,6 +394,8 @@ impl World<'_> {
                     let bytes =
                         wire_bytes(message) + self.scenario.machines.further_id_bytes(message);
                     bandwidth.push(connection, bytes, message.clone());
+                    self.outcome.bytes.entry(to).or_default()[0] += bytes;
+                    self.outcome.bytes.entry(host).or_default()[1] += bytes;
                 }
                 Some(_) => {}
             }
