@@ -16,6 +16,8 @@ pub struct Change {
     pub at_ms: u64,
     /// The machines of the next committee.
     pub machines: Range<u8>,
+    /// How many of them store each payload under a high load. `None` is a quorum.
+    pub copies: Option<u32>,
     /// Whether they all get new keys.
     pub rotates_keys: bool,
     /// Whether the greatest lifetime and the length of a segment double.
@@ -68,6 +70,7 @@ impl Change {
         Self {
             at_ms,
             machines,
+            copies: None,
             rotates_keys: false,
             raises_limits: false,
             plan_lasts_ms: 600_000,

@@ -26,6 +26,9 @@ pub struct Experiment {
     /// The size of the committee.
     #[arg(long, default_value_t = 31, value_parser = clap::value_parser!(u8).range(4..=100))]
     members: u8,
+    /// How many members store each payload under a high load, from f+2 [default: a quorum].
+    #[arg(long)]
+    copies: Option<u32>,
     /// A square CSV table of round trips between regions, in ms [default: four regions of one continent].
     #[arg(long, value_name = "FILE", value_parser = Topology::read)]
     topology: Option<Topology>,
@@ -235,6 +238,7 @@ impl Experiment {
             ..light.traffic
         };
         Scenario {
+            copies: self.copies,
             machines: Machines {
                 jitter_ms,
                 stall_percent,

@@ -25,17 +25,20 @@ pub struct Keyring {
 
 impl Keyring {
     pub fn of(scenario: &Scenario) -> Self {
-        let &Scenario { size, parameters, real_keys: is_real, on_chain, .. } = scenario;
+        let &Scenario { size, copies, parameters, real_keys: is_real, on_chain, .. } = scenario;
         // Proofs of possession take longer than most runs, so each committee is made once.
         static MADE: Mutex<Vec<Arc<Fixture>>> = Mutex::new(Vec::new());
         let mut made = MADE.lock();
         let known = made.iter().find(|fixture| {
-            (fixture.committee.size(), *fixture.committee.parameters()) == (size, parameters)
-                && fixture.committee.file().ledger.contract().is_some() == on_chain
+            let file = fixture.committee.file();
+            (fixture.committee.size(), file.parameters, file.copies) == (size, parameters, copies)
+                && file.ledger.contract().is_some() == on_chain
         });
         let fixture = known.cloned().unwrap_or_else(|| {
             let fixture = Fixture::with(size, NetworkId(*b"simulate"), parameters);
-            let fixture = Arc::new(if on_chain { fixture.on_chain() } else { fixture });
+            let fixture = if on_chain { fixture.on_chain() } else { fixture };
+            let fixture = Arc::new(copies.map(|it| fixture.with_copies(it)).unwrap_or(fixture));
+            fixture.committee.check_copies().expect("a scenario's copies are in range");
             made.push(fixture.clone());
             fixture
         });
@@ -46,7 +49,7 @@ impl Keyring {
     pub fn successor(&self, change: &Change) -> Self {
         /// Each rotation takes its keys from this much further along the fixtures' seeds.
         const ROTATION_SEEDS: u8 = 50;
-        type Made = BTreeMap<(Digest, u8, u8, bool), Arc<Fixture>>;
+        type Made = BTreeMap<(Digest, u8, u8, bool, Option<u32>), Arc<Fixture>>;
         static MADE: Mutex<Made> = Mutex::new(BTreeMap::new());
         let (machines, rotations) =
             (change.machines.clone(), self.rotations + u8::from(change.rotates_keys));
@@ -57,9 +60,12 @@ impl Keyring {
                 limits.max_lifetime_ms *= times;
                 limits.max_segment_length =
                     limits.max_segment_length.saturating_mul(times).min(1 << 31);
+                file.copies = None;
+                change.copies.into_iter().for_each(|copies| file.set_copies(copies));
             }))
         };
-        let key = (self.fixture.committee.fingerprint(), first, end, change.raises_limits);
+        let key =
+            (self.fixture.committee.fingerprint(), first, end, change.raises_limits, change.copies);
         let fixture = MADE.lock().entry(key).or_insert_with(make).clone();
         Self { fixture, is_real: self.is_real, machines, rotations }
     }

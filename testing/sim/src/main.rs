@@ -76,7 +76,7 @@ enum Command {
     /// Measures one load under one mix of faults, on machines that stall. Prints p50/p99.
     Measure {
         #[command(flatten)]
-        experiment: Experiment,
+        experiment: Box<Experiment>,
         /// Print the figures of each second too.
         #[arg(long)]
         each_second: bool,

@@ -284,7 +284,8 @@ fn are_same_bytes<'a>(
     left: impl Iterator<Item = &'a [u8]>,
     right: impl Iterator<Item = &'a [u8]>,
 ) -> bool {
-    let (mut left, mut right) = (left.filter(|it| !it.is_empty()), right.filter(|it| !it.is_empty()));
+    let (mut left, mut right) =
+        (left.filter(|it| !it.is_empty()), right.filter(|it| !it.is_empty()));
     let (mut next_left, mut next_right) = (left.next(), right.next());
     while let Some((a, b)) = next_left.zip(next_right) {
         let common = a.len().min(b.len());
