@@ -41,7 +41,7 @@ pub const MAX_SUBMIT_BYTES: usize = 1 << 20;
 /// The largest of all other messages: the largest batch, with room to spare for its framing.
 pub const MAX_MESSAGE_BYTES: usize = Batch::MAX_BYTES + (1 << 20);
 
-/// The most bytes of closing proofs in one answer.
+/// The most bytes of closing proofs in one answer. A longer proof goes alone, in less than twice this.
 pub const MAX_CLOSINGS_BYTES: usize = 256 << 10;
 
 /// The most heights in one `SettleRequest`.

@@ -7,7 +7,7 @@ use std::{sync::Arc, time::Duration};
 use axum::Router;
 use futures::{FutureExt, StreamExt, future::BoxFuture};
 use larkspur_api::{
-    Code, MAX_CLOSINGS_BYTES, Refusal,
+    Code, Refusal,
     server::Connection,
     v1::{
         OfferRequest, OfferResponse,
@@ -27,7 +27,7 @@ const ANSWER_TIME: Duration = Duration::from_secs(5);
 /// For a proof that is checked by several calls to an Ethereum node, which may be slow.
 const CHECK_TIME: Duration = Duration::from_secs(60);
 /// The largest closing proof, and the closing headers of over 1,000 epochs.
-const MAX_REQUEST_BYTES: usize = 2 * MAX_CLOSINGS_BYTES;
+const MAX_REQUEST_BYTES: usize = ClosingProof::MAX_BYTES + (384 << 10);
 
 /// The claim that a final round has settled some closing headers.
 #[derive(Clone, Debug)]

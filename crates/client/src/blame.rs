@@ -65,7 +65,7 @@ pub async fn name_culprits(
 /// The later header that vouches for a claim, as a claim of its own. The opening may lie between the two.
 pub(crate) fn voucher_of(claim: &Claim) -> Option<Claim> {
     let header = claim.certified.voucher()?.header.clone();
-    let certificate = *claim.certified.certificate();
+    let certificate = claim.certified.certificate().clone();
     Some(Arc::new(CertifiedHeader { header, voucher: None, certificate }).into())
 }
 

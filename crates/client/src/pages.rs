@@ -192,7 +192,7 @@ fn verify(encodings: Vec<Bytes>, query: &Query, known: &Committees) -> Result<Ve
             return Err(Error::UNRELATED_PROOF);
         }
         let committee = known.of(header)?;
-        let signed = (certified.signed_header(committee)?.clone(), certified.certificate);
+        let signed = (certified.signed_header(committee)?.clone(), certified.certificate.clone());
         if checked.as_ref() != Some(&signed) {
             certified.check_clock(now_ms())?;
             signed.1.verify(committee, CertificateKind::Final, &signed.0)?;

@@ -74,7 +74,7 @@ impl Unsettled {
             return;
         };
         self.newest = reached.filter(|it| it.header == certified.header).or(self.newest.take());
-        let (header, certificate) = (later.clone(), certified.certificate);
+        let (header, certificate) = (later.clone(), certified.certificate.clone());
         self.ahead
             .insert(later.height, CertifiedHeader { header, voucher: None, certificate }.into());
     }

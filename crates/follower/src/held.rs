@@ -166,7 +166,7 @@ mod tests {
             Claim::from(Arc::new(CertifiedHeader {
                 header: batches[at].header().clone(),
                 voucher: Some(Voucher { header: later.header.clone(), path: history.path(at) }),
-                certificate: later.certificate,
+                certificate: later.certificate.clone(),
             }))
         };
         let open = || Held::open(dir.path().into(), &fixture.committee.clone().into(), 4).unwrap();

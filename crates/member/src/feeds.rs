@@ -256,7 +256,7 @@ mod tests {
         let [first, second, third] =
             [1, 2, 3].map(|it| log.append(it, vec![fixture.transaction(it, 9)]));
         let mut forged = second.clone();
-        Arc::make_mut(&mut forged.certified).certificate = first.certified.certificate;
+        Arc::make_mut(&mut forged.certified).certificate = first.certified.certificate.clone();
         let swapped = Batch { entries: first.entries.clone(), ..second.clone() };
         for (served, count) in [(second, 3), (forged, 1), (swapped, 1), (third.clone(), 1)] {
             let ledger = Arc::new(Ledger(vec![first.clone(), served, third.clone()]));

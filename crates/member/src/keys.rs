@@ -199,7 +199,8 @@ impl Keys {
     /// The member that has both of these keys, if the committee has one.
     pub fn member_in(&self, committee: &Committee) -> Option<MemberId> {
         let ours = (self.identity().public(), self.certifying().public());
-        let is_ours = |entry: &MemberEntry| (entry.identity_key, entry.certifying_key) == ours;
+        let is_ours =
+            |entry: &MemberEntry| (entry.identity_key, entry.certifying_key.clone()) == ours;
         committee.ids().find(|&id| committee.member(id).is_some_and(is_ours))
     }
 }

@@ -41,7 +41,7 @@ use crate::{
 mod tests;
 
 /// The largest committee file, and two signatures from each member.
-const MAX_REQUEST_BYTES: usize = 128 << 10;
+const MAX_REQUEST_BYTES: usize = 320 << 10;
 /// A plan is kept for this long after its expiry, which is in log time and not by this clock.
 const EXPIRY_MARGIN_MS: u64 = 10_000;
 const TIDY_PERIOD: Duration = Duration::from_millis(250);

@@ -65,7 +65,7 @@ impl Verify for PooledSums {
         shares: &[Share],
     ) -> Poll<Option<Certificate>> {
         if let Some((_, outcome)) = self.outcomes.iter().find(|it| it.0 == message) {
-            return outcome.get().map_or(Poll::Pending, |&it| Poll::Ready(it));
+            return outcome.get().map_or(Poll::Pending, |it| Poll::Ready(it.clone()));
         }
         if self.outcomes.iter().filter(|it| it.1.get().is_none()).count() < MAX_UNDER_WAY {
             let (outcome, shares) = (Outcome::default(), shares.to_vec());

@@ -9,10 +9,11 @@ use std::{fmt, str::FromStr, sync::Arc};
 use bytes::Bytes;
 
 use crate::{
-    Committee, Digest, Domain, Error, Header, MemberSet, MultiSignature,
-    codec::{Codec, serde_as_text},
+    Committee, Digest, Domain, Error, Header, MemberSet, MultiSignature, Scheme,
+    codec::{self, Codec, serde_as_text},
     codec_of_fields,
     merkle::Path,
+    ml_dsa,
 };
 
 const EARLY_DOMAIN: Domain = Domain::new("larkspur/early/v1");
@@ -21,6 +22,8 @@ const EARLY_DOMAIN: Domain = Domain::new("larkspur/early/v1");
 const FINAL: u8 = 0;
 const VOUCHED: u8 = 1;
 const EARLY: u8 = 2;
+/// Added to any of those if the certificate is of ML-DSA-65.
+const ML_DSA: u8 = 0x30;
 
 /// When a certificate's shares were signed. With at most f faulty members, both kinds fix a
 /// position for ever. They differ in what it takes to name the culprits when there are more.
@@ -68,18 +71,45 @@ impl FromStr for CertificateKind {
 
 serde_as_text!(CertificateKind);
 
-/// A quorum's BLS signatures over one header, aggregated.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// A quorum's signatures over one header.
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Certificate {
     /// Who signed.
     pub signers: MemberSet,
-    /// The aggregate of their signature shares.
+    /// The sum of their signature shares.
     pub signature: MultiSignature,
 }
 
-codec_of_fields!(Certificate { signers, signature });
-
 impl Certificate {
+    /// No certificate's encoding is longer. One of BLS has 64 bytes.
+    pub const MAX_BYTES: usize = 16 + Committee::MAX_ML_DSA_SIZE * ml_dsa::SIGNATURE_BYTES;
+
+    /// The length of its encoding.
+    pub fn encoded_bytes(&self) -> usize {
+        size_of::<MemberSet>() + self.signature.bytes().len()
+    }
+
+    /// Appends all that follows a header (H8).
+    fn write(&self, kind: u8, voucher: Option<&Voucher>, out: &mut Vec<u8>) {
+        out.push(if self.signature.scheme() == Scheme::MlDsa65 { ML_DSA + kind } else { kind });
+        voucher.into_iter().for_each(|voucher| voucher.write(out));
+        self.signers.write(out);
+        out.extend_from_slice(self.signature.bytes());
+    }
+
+    fn read(is_ml_dsa: bool, input: &mut Bytes) -> Result<Self, Error> {
+        let signers = MemberSet::read(input)?;
+        if !is_ml_dsa {
+            return Ok(Self { signers, signature: MultiSignature::Bls(Codec::read(input)?) });
+        }
+        if signers.len() > Committee::MAX_ML_DSA_SIZE {
+            return Err(Error::Malformed("a certificate of ml-dsa-65 has at most 50 signers"));
+        }
+        // A copy, as the input may be a much larger buffer.
+        let shares = codec::take(input, signers.len() * ml_dsa::SIGNATURE_BYTES)?;
+        Ok(Self { signers, signature: MultiSignature::MlDsa65(shares.as_chunks().0.into()) })
+    }
+
     /// Checks that a quorum of `committee` signed `header` with shares of this kind. About a
     /// millisecond.
     pub fn verify(
@@ -166,9 +196,8 @@ fn check_clock(signed: &Header, now_ms: u64) -> Result<(), Error> {
 impl Codec for CertifiedHeader {
     fn write(&self, out: &mut Vec<u8>) {
         self.header.write(out);
-        out.push(if self.voucher.is_some() { VOUCHED } else { FINAL });
-        self.voucher.iter().for_each(|voucher| voucher.write(out));
-        self.certificate.write(out);
+        let kind = if self.voucher.is_some() { VOUCHED } else { FINAL };
+        self.certificate.write(kind, self.voucher.as_ref(), out);
     }
 
     fn read(input: &mut Bytes) -> Result<Self, Error> {
@@ -267,26 +296,27 @@ impl Codec for ConfirmedHeader {
             Self::Final(certified) => certified.write(out),
             Self::Early(early) => {
                 early.header.write(out);
-                out.push(EARLY);
-                early.certificate.write(out);
+                early.certificate.write(EARLY, None, out);
             }
         }
     }
 
     fn read(input: &mut Bytes) -> Result<Self, Error> {
         let header = Header::read(input)?;
-        let voucher = match u8::read(input)? {
+        let found = u8::read(input)?;
+        let is_ml_dsa = found >= ML_DSA;
+        let voucher = match if is_ml_dsa { found - ML_DSA } else { found } {
             FINAL => None,
             VOUCHED => Some(Voucher::read(input)?),
             EARLY => {
-                let certificate = Certificate::read(input)?;
+                let certificate = Certificate::read(is_ml_dsa, input)?;
                 return Ok(Self::Early(Arc::new(EarlyHeader { header, certificate })));
             }
-            found => {
+            _ => {
                 return Err(Error::Version { format: "the certificate", found, expected: EARLY });
             }
         };
-        let certificate = Certificate::read(input)?;
+        let certificate = Certificate::read(is_ml_dsa, input)?;
         Ok(Self::Final(Arc::new(CertifiedHeader { header, voucher, certificate })))
     }
 }

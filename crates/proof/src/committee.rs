@@ -6,11 +6,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Batch, CertifyingKey, Digest, Domain, Error, Header, LedgerEntry, LedgerId, LedgerKey,
-    MemberId, MemberSet, MultiSignature, NetworkId, PublicKey, Scheme, Schemes, Succession,
+    MemberId, MemberSet, MultiSignature, NetworkId, Possession, PublicKey, Scheme, Schemes,
+    Succession,
+    certifying::ProvenKey,
     codec::{self, Codec},
     codec_of_fields,
     epochs::LastSuccessor,
-    keys::ProvenKey,
     succession::RetiredKey,
 };
 
@@ -68,7 +69,10 @@ impl CommitteeFile {
 
     /// No [successor](Committee::successor)'s file is longer, so that it fits in a closing header's
     /// checkpoint, behind any state.
-    pub const MAX_SUCCESSOR_BYTES: usize = 96_000;
+    pub const MAX_SUCCESSOR_BYTES: usize = 294_000;
+
+    /// The same for one whose certifying keys are of BLS.
+    pub const MAX_BLS_SUCCESSOR_BYTES: usize = 96_000;
 
     /// The scheme of each kind of key, in a file of any version.
     pub fn schemes(&self) -> Schemes {
@@ -142,12 +146,12 @@ impl CommitteeFile {
             self.ledger.id.write(&mut bytes);
             for member in &self.members {
                 member.write_identity(&mut bytes);
-                member.certifying_key.write(&mut bytes);
+                bytes.extend(member.certifying_key.bytes());
             }
             return FLAT_FINGERPRINT_DOMAIN.hash(&bytes);
         };
         details.write(&mut bytes);
-        self.members.iter().for_each(|member| member.certifying_key.write(&mut bytes));
+        self.members.iter().for_each(|member| bytes.extend(member.certifying_key.bytes()));
         FINGERPRINT_DOMAIN.hash(&bytes)
     }
 }
@@ -194,8 +198,9 @@ pub struct MemberEntry {
     pub identity_key: PublicKey,
     /// Signs headers.
     pub certifying_key: CertifyingKey,
-    /// Proves that the member knows the secret of `certifying_key`.
-    pub possession: MultiSignature,
+    /// Proves that the member knows the secret of `certifying_key`, if that is of BLS.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub possession: Option<Possession>,
     /// Where other members connect: `host:port`.
     pub peer_address: String,
     /// Where clients connect.
@@ -225,6 +230,9 @@ impl Committee {
     /// No committee has more members.
     pub const MAX_SIZE: usize = 100;
 
+    /// Nor has one that certifies with ML-DSA-65, so that any closing proof is under 512 KiB.
+    pub const MAX_ML_DSA_SIZE: usize = 50;
+
     /// Parses and checks a committee file.
     pub fn from_json(json: &str) -> Result<Self, Error> {
         if json.starts_with('\u{feff}') {
@@ -250,7 +258,9 @@ impl Committee {
         if !parts.all(|part| part.is_object()) {
             return Err(Error::Committee("an array stands for an object".to_owned()));
         }
-        if let Some((key, _)) = fields().find(|(_, value)| value.is_null()) {
+        let entries = tree["members"].as_array().into_iter().flatten();
+        let their_fields = entries.filter_map(|it| it.as_object()).flatten();
+        if let Some((key, _)) = fields().chain(their_fields).find(|(_, value)| value.is_null()) {
             return Err(Error::Committee(format!("{key} is null")));
         }
         Self::new(file)
@@ -263,14 +273,18 @@ impl Committee {
 
     fn check_successor(&self, json: &[u8]) -> Result<Self, Error> {
         let refused = |why: &str| Error::Committee(why.to_owned());
+        let too_long =
+            "a successor's file has at most 96000 bytes, or 294000 with ml-dsa-65 certificates";
         if json.len() > CommitteeFile::MAX_SUCCESSOR_BYTES {
-            return Err(refused("a successor's file has at most 96000 bytes"));
+            return Err(refused(too_long));
         }
         let next = Self::from_json(str::from_utf8(json).map_err(|_| refused("it is not UTF-8"))?)?;
         let (old, new) = (&self.file, &next.file);
         let kept = |limit: fn(&Parameters) -> u32| limit(&new.parameters) >= limit(&old.parameters);
         let mut schemes = old.schemes().all().into_iter().zip(new.schemes().all());
+        let is_bls = new.schemes().certifying == Scheme::Bls;
         let rules = [
+            (!is_bls || json.len() <= CommitteeFile::MAX_BLS_SUCCESSOR_BYTES, too_long),
             (new.protocol.is_some(), "a successor must name its protocol"),
             (new.network == old.network, "a successor must keep the network's id"),
             (Some(new.epoch) == old.epoch.checked_add(1), "a successor must have the next epoch"),
@@ -323,10 +337,17 @@ impl Committee {
             .map_err(|why| Error::Committee(why.into()))?;
         let (members, limits) = (&file.members, &file.parameters);
         let identities: BTreeSet<_> = members.iter().map(|member| member.identity_key).collect();
-        let certifiers: BTreeSet<_> = members.iter().map(|member| member.certifying_key).collect();
+        let certifiers: BTreeSet<_> = members.iter().map(|member| &member.certifying_key).collect();
         let mut names = BTreeSet::new();
         if let Some(second) = members.iter().find(|member| !names.insert(&member.name)) {
             return Err(Error::Committee(format!("two members are named {:?}", second.name)));
+        }
+        let scheme = file.schemes().certifying;
+        if let Some(other) = members.iter().find(|it| it.certifying_key.scheme() != scheme) {
+            let (name, found) = (&other.name, other.certifying_key.scheme());
+            return Err(Error::Committee(format!(
+                "the certifying key of {name} is of {found}, and the file's scheme is {scheme}"
+            )));
         }
         let forced_limit = limits.max_segment_length.min(1 << 14);
         let has_key = file.ledger.key().is_some();
@@ -343,6 +364,10 @@ impl Committee {
                 "with a contract, max_payload_bytes may be at most 65536",
             ),
             ((4..=Self::MAX_SIZE).contains(&members.len()), "it needs 4 to 100 members"),
+            (
+                scheme == Scheme::Bls || members.len() <= Self::MAX_ML_DSA_SIZE,
+                "with ml-dsa-65 certificates, it may have at most 50 members",
+            ),
             (identities.len() == members.len(), "two members share an identity key"),
             (certifiers.len() == members.len(), "two members share a certifying key"),
             (
@@ -359,7 +384,7 @@ impl Committee {
             return Err(Error::Committee((*broken).to_owned()));
         }
         let prove = |member: &MemberEntry| {
-            ProvenKey::new(&member.certifying_key, &member.possession).ok_or_else(|| {
+            ProvenKey::new(&member.certifying_key, member.possession).ok_or_else(|| {
                 Error::Committee(format!("the proof of possession of {} is wrong", member.name))
             })
         };

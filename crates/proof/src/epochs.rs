@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex, PoisonError};
 use bytes::Bytes;
 
 use crate::{
-    Batch, CertifiedHeader, Claim, Committee, Digest, Error, Evidence, Header,
+    Batch, Certificate, CertifiedHeader, Claim, Committee, Digest, Error, Evidence, Header,
     codec::{self, Codec, file_of_fields},
 };
 
@@ -25,6 +25,9 @@ pub struct ClosingProof {
 file_of_fields!(ClosingProof, b"LKCP", 1, "a closing proof", { certified, checkpoint });
 
 impl ClosingProof {
+    /// No valid one's encoding is longer.
+    pub const MAX_BYTES: usize = 496_000;
+
     /// The closing proof that `batch` is, if its header closes an epoch.
     pub fn of(batch: &Batch) -> Option<Self> {
         let Batch { certified, checkpoint, .. } = batch;
@@ -71,6 +74,11 @@ impl ClosingProof {
         file.ok_or(Error::Malformed("the checkpoint does not end with a committee file"))
     }
 }
+
+const _: () = assert!(
+    5 + Header::BYTES + 1 + Certificate::MAX_BYTES + 4 + Batch::MAX_CLOSING_CHECKPOINT_BYTES
+        <= ClosingProof::MAX_BYTES
+);
 
 /// The last file that was found to be a committee's successor. A member checks it with the plan, so
 /// it need not verify the proofs of possession again, at over 1 ms each, while confirmations wait.

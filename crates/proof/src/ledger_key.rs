@@ -2,19 +2,15 @@
 
 use std::{fmt, str::FromStr, sync::Arc};
 
-use aws_lc_rs::signature::{
-    KeyPair, ML_DSA_65, ML_DSA_65_SIGNING, PqdsaKeyPair, UnparsedPublicKey,
-};
 use bytes::Bytes;
 
 use crate::{
     Digest, Domain, Error, PublicKey, Scheme, SecretKey, Signature,
     codec::{Codec, serde_as_text},
+    ml_dsa,
 };
 
 const NAME_DOMAIN: Domain = Domain::new("larkspur/ledger-key/v1");
-const ML_DSA_KEY_BYTES: usize = 1_952;
-const ML_DSA_SIGNATURE_BYTES: usize = 3_309;
 
 /// A public key of the ledger. As text it is the key in hexadecimal, whose length gives the scheme.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -22,12 +18,12 @@ pub enum LedgerKey {
     /// An Ed25519 key.
     Ed25519(PublicKey),
     /// An ML-DSA-65 key.
-    MlDsa65(Arc<[u8; ML_DSA_KEY_BYTES]>),
+    MlDsa65(Arc<ml_dsa::Key>),
 }
 
 impl LedgerKey {
     /// No scheme's signature is longer.
-    pub(crate) const MAX_SIGNATURE_BYTES: usize = ML_DSA_SIGNATURE_BYTES;
+    pub(crate) const MAX_SIGNATURE_BYTES: usize = ml_dsa::SIGNATURE_BYTES;
 
     /// Its scheme.
     pub fn scheme(&self) -> Scheme {
@@ -58,9 +54,7 @@ impl LedgerKey {
             Self::Ed25519(key) => {
                 signature.try_into().is_ok_and(|it| key.verify(domain, message, &Signature(it)))
             }
-            Self::MlDsa65(key) => UnparsedPublicKey::new(&ML_DSA_65, &key[..])
-                .verify(&domain.tag(message), signature)
-                .is_ok(),
+            Self::MlDsa65(key) => ml_dsa::verify(key, &domain.tag(message), signature),
         }
     }
 }
@@ -109,7 +103,7 @@ serde_as_text!(LedgerKey);
 #[derive(Clone)]
 pub(crate) enum Secret {
     Ed25519(Box<SecretKey>),
-    MlDsa65 { pair: Arc<PqdsaKeyPair>, seed: [u8; 32] },
+    MlDsa65 { key: ml_dsa::Secret, seed: [u8; 32] },
 }
 
 impl Secret {
@@ -117,11 +111,7 @@ impl Secret {
         match scheme {
             Scheme::Ed25519 => Ok(Self::Ed25519(SecretKey::from_seed(seed).into())),
             Scheme::MlDsa65 => {
-                let pair = PqdsaKeyPair::from_seed(&ML_DSA_65_SIGNING, seed);
-                Ok(Self::MlDsa65 {
-                    pair: pair.expect("any 32 bytes are a seed").into(),
-                    seed: *seed,
-                })
+                Ok(Self::MlDsa65 { key: ml_dsa::Secret::from_seed(seed), seed: *seed })
             }
             Scheme::Bls | Scheme::Contract => {
                 Err(Error::Malformed("the ledger's key has the scheme ed25519 or ml-dsa-65"))
@@ -132,22 +122,14 @@ impl Secret {
     pub(crate) fn public(&self) -> LedgerKey {
         match self {
             Self::Ed25519(key) => key.public().into(),
-            Self::MlDsa65 { pair, .. } => {
-                let key = pair.public_key().as_ref().try_into();
-                LedgerKey::MlDsa65(Arc::new(key.expect("FIPS 204 fixes a key's length")))
-            }
+            Self::MlDsa65 { key, .. } => LedgerKey::MlDsa65(key.public()),
         }
     }
 
-    /// ML-DSA draws random bytes for each signature, so two of one message differ.
     pub(crate) fn sign(&self, domain: Domain, message: &[u8]) -> Bytes {
         match self {
             Self::Ed25519(key) => key.sign(domain, message).0.to_vec().into(),
-            Self::MlDsa65 { pair, .. } => {
-                let mut signature = vec![0; ML_DSA_SIGNATURE_BYTES];
-                pair.sign(&domain.tag(message), &mut signature).expect("the signature fits");
-                signature.into()
-            }
+            Self::MlDsa65 { key, .. } => key.sign(&domain.tag(message)).to_vec().into(),
         }
     }
 

@@ -105,6 +105,8 @@ impl Verifier {
     /// Both kinds of certificate for every batch of a default lifetime, at 32 batches a second. A
     /// repeated transaction may be in any of those.
     const REMEMBERED: usize = 2 * 300 * 32;
+    /// Of ML-DSA with 31 members, that is both kinds for the last 8 seconds.
+    const REMEMBERED_BYTES: usize = 36 << 20;
     const BUCKETS: usize = 256;
 
     /// A verifier that knows no certificate yet.
@@ -140,7 +142,8 @@ impl Verifier {
         if !bucket.contains(certified) {
             certified.verify(self.committees.of(certified.header())?)?;
             let bucket = Arc::make_mut(bucket);
-            bucket.truncate(Self::REMEMBERED / Self::BUCKETS - 1);
+            let fitting = Self::REMEMBERED_BYTES / certified.certificate().encoded_bytes();
+            bucket.truncate((fitting.min(Self::REMEMBERED) / Self::BUCKETS).saturating_sub(1));
             bucket.push_front(certified.clone());
         }
         Ok(())

@@ -77,8 +77,8 @@ impl Schemes {
         if ledger == Scheme::Contract && self.all().contains(&Scheme::MlDsa65) {
             Err("ml-dsa-65 cannot be used with the Ethereum contract: that verifies only BLS and \
                  Ed25519 and cannot be changed, so whoever breaks those could still settle a rival log")
-        } else if self.certifying != Scheme::Bls {
-            Err("in this release, certifying keys must have the scheme bls")
+        } else if ![Scheme::Bls, Scheme::MlDsa65].contains(&self.certifying) {
+            Err("certifying keys must have the scheme bls or ml-dsa-65")
         } else if self.identity != Scheme::Ed25519 {
             Err("in this release, identity keys must have the scheme ed25519")
         } else if self.ledger != ledger {

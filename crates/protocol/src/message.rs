@@ -18,8 +18,8 @@ use crate::Complaint;
 /// The longest that a message may be, unless its kind says otherwise. A full proposal in the largest
 /// committee takes about half. Decoding multiplies a message's memory, so this is checked first.
 const SMALL_BYTES: usize = 128 << 10;
-/// The same for a message that can hold a committee file.
-const CLOSING_BYTES: usize = 160 << 10;
+/// The same for a message that can hold a committee file or a certificate, which ML-DSA makes long.
+const CLOSING_BYTES: usize = 512 << 10;
 /// The same for a bundle, and for an answer of many blocks.
 const LARGE_BYTES: usize = 2 << 20;
 
@@ -116,7 +116,7 @@ messages! {
     /// nonce of the sender's start (R12).
     12 => ReportRequest(nonce: u128),
     /// The answer.
-    13 => Report(nonce: u128, report: Arc<Report>),
+    13 [CLOSING_BYTES] => Report(nonce: u128, report: Arc<Report>),
     /// Asks for a block, and its ancestors above a height.
     14 => BlocksRequest(block: BlockId, above: Height),
     /// A block and some of its ancestors, newest first, and the proofs that may justify a vote.

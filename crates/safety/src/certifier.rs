@@ -54,7 +54,7 @@ impl Certifier {
     pub fn early_share_of(&self, member: MemberId, header: &Header) -> Option<Share> {
         let mut shares = self.early_shares.by_height.at(header.height);
         let (_, (signed, share)) = shares.find(|(signer, _)| *signer == member)?;
-        (*signed == header.digest()).then_some(*share)
+        (*signed == header.digest()).then(|| share.clone())
     }
 
     /// Has [`Self::certify_early`] look out for this batch, in place of any rival.
@@ -84,7 +84,7 @@ impl Certifier {
     /// Keeps the signed header of a verified certificate, and returns its height.
     pub fn set_highest_shown(&mut self, certified: &CertifiedHeader) -> Height {
         let header = certified.voucher.as_ref().map_or(&certified.header, |later| &later.header);
-        let (header, certificate) = (header.clone(), certified.certificate);
+        let (header, certificate) = (header.clone(), certified.certificate.clone());
         let shown = Arc::new(CertifiedHeader { header, voucher: None, certificate });
         self.highest_shown.insert(shown).header.height
     }
@@ -123,10 +123,12 @@ impl Certifier {
                 self.later = certificate.map(|certificate| (later.header.height, certificate));
             }
         }
-        Ok(self.later.filter(|&(height, _)| may_vouch(height)).map(|(height, certificate)| {
-            let voucher = Some(log.voucher((height.0 - header.height.0) as usize));
-            CertifiedHeader { header, voucher, certificate }
-        }))
+        Ok(self.later.clone().filter(|&(height, _)| may_vouch(height)).map(
+            |(height, certificate)| {
+                let voucher = Some(log.voucher((height.0 - header.height.0) as usize));
+                CertifiedHeader { header, voucher, certificate }
+            },
+        ))
     }
 
     /// A verified certificate for one of this member's headers, from a peer or from shares.
@@ -138,7 +140,9 @@ impl Certifier {
         let height = header.height;
         if let Some(shown) = self.highest_shown().filter(|shown| shown.header.height == height) {
             let forked = || Halt::Forked { height, rival: Some(shown.clone()) };
-            return (shown.header == *header).then_some(Some(shown.certificate)).ok_or_else(forked);
+            return (shown.header == *header)
+                .then_some(Some(shown.certificate.clone()))
+                .ok_or_else(forked);
         }
         Ok(self.shares.sum(authenticator, header))
     }
@@ -183,8 +187,10 @@ impl Shares {
         let message = self.kind.message(&digest);
         loop {
             let agreeing = self.by_height.at(height).filter(|(_, (signed, _))| *signed == digest);
-            let (members, shares): (Vec<_>, Vec<_>) =
-                agreeing.take(self.quorum).map(|(member, (_, share))| (member, *share)).unzip();
+            let (members, shares): (Vec<_>, Vec<_>) = agreeing
+                .take(self.quorum)
+                .map(|(member, (_, share))| (member, share.clone()))
+                .unzip();
             if shares.len() < self.quorum {
                 return None;
             }
@@ -203,7 +209,7 @@ impl Shares {
             // banned.
             let before = self.by_height.count(height);
             for (member, share) in members.into_iter().zip(shares) {
-                if !authenticator.is_share_of(member, &message, share) {
+                if !authenticator.is_share_of(member, &message, &share) {
                     self.by_height.forget(member);
                     self.bad_signers.insert(member);
                 }
@@ -234,7 +240,7 @@ mod tests {
         }
 
         fn sum(&mut self, _: &[Share]) -> Option<MultiSignature> {
-            Some(MultiSignature([0; _]))
+            Some(MultiSignature::Bls([0; _]))
         }
 
         fn signed(&mut self, signers: MemberSet, _: &Digest, _: &MultiSignature) -> bool {
@@ -249,7 +255,7 @@ mod tests {
         let header = fixture.log().append(1, Vec::new()).header().clone();
         let mut certifier = Certifier::new(&fixture.committee, Height(0));
         for member in (1..4).map(MemberId) {
-            certifier.add_share(member, header.height, header.digest(), Share([0; _]));
+            certifier.add_share(member, header.height, header.digest(), Share::Bls([0; _]));
         }
         let verify = Box::new(CancellingKeys { checks_left: 100 });
         let mut authenticator = Authenticator::new(fixture.committee, verify);

@@ -202,8 +202,8 @@ impl Authenticator {
     }
 
     /// Whether `share` is this member's over `message`.
-    pub fn is_share_of(&mut self, member: MemberId, message: &Digest, share: Share) -> bool {
-        self.sum([member].into_iter().collect(), message, &[share]).is_some()
+    pub fn is_share_of(&mut self, member: MemberId, message: &Digest, share: &Share) -> bool {
+        self.sum([member].into_iter().collect(), message, std::slice::from_ref(share)).is_some()
     }
 
     /// Accepts what [`CertifiedHeader::verify`] accepts, against [`Committees::of`] the header.
@@ -305,7 +305,7 @@ mod tests {
         known.learn(&ClosingProof::of(&ours).unwrap()).unwrap();
         let verify = Box::new(Verifier::new(next.committee.clone(), [0; 32]));
         let mut authenticator = Authenticator::new(known, verify);
-        let certificate = ours.certified.certificate;
+        let certificate = ours.certified.certificate.clone();
         let forged = CertifiedHeader { certificate, ..(*theirs.certified).clone() };
         for (shown, is_signed) in [(&forged, false), (&theirs.certified, true)] {
             assert!(!authenticator.certified(shown));

@@ -91,7 +91,7 @@ impl Standby {
         for later in (0..self.log.uncertified().len()).rev() {
             let certified = CertifiedHeader {
                 header: self.log.uncertified()[0].header.clone(),
-                certificate: closing.certified.certificate,
+                certificate: closing.certified.certificate.clone(),
                 voucher: (later > 0).then(|| self.log.voucher(later)),
             };
             let batch = self.log.certify(certified.into())?;

@@ -48,7 +48,7 @@ fn main() -> Result<(), Box<dyn Error>> {
             let header = ahead.remove(0).batch().header.clone();
             appending += started.elapsed();
             let certificate =
-                Certificate { signers: MemberSet(0), signature: MultiSignature([0; _]) };
+                Certificate { signers: MemberSet(0), signature: MultiSignature::Bls([0; _]) };
             log.certify(Arc::new(CertifiedHeader { header, voucher: None, certificate }))?;
         }
     }

@@ -67,7 +67,7 @@ impl Sample {
         let later = &self.batches[2].certified;
         let voucher = Voucher { header: later.header.clone(), path: self.headers(2).path(0) };
         let header = self.batches[0].header().clone();
-        CertifiedHeader { header, voucher: Some(voucher), certificate: later.certificate }
+        CertifiedHeader { header, voucher: Some(voucher), certificate: later.certificate.clone() }
     }
 
     pub fn preconfirmations(&self) -> impl Iterator<Item = Preconfirmation> {

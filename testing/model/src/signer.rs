@@ -58,7 +58,7 @@ pub fn tc(given_up: u8, high: (u8, u8)) -> Verified<Tc> {
 
 /// A share shows what it signs, so that the two kinds can be told apart.
 pub fn share(message: &Digest) -> Share {
-    Share(std::array::from_fn(|at| message.0.get(at).copied().unwrap_or(0)))
+    Share::Bls(std::array::from_fn(|at| message.0.get(at).copied().unwrap_or(0)))
 }
 
 fn authenticator() -> Authenticator {

@@ -115,6 +115,10 @@ fn stamp<const N: usize>(digest: &Digest, signers: u128) -> [u8; N] {
     bytes
 }
 
+fn point(share: &Share) -> Option<&[u8; 96]> {
+    if let Share::Bls(point) = share { Some(point) } else { None }
+}
+
 struct CheapKeys(MemberId);
 
 impl Sign for CheapKeys {
@@ -123,7 +127,7 @@ impl Sign for CheapKeys {
     }
 
     fn share(&self, header: &Digest) -> Share {
-        Share(stamp(header, 1 << self.0.0))
+        Share::Bls(stamp(header, 1 << self.0.0))
     }
 }
 
@@ -139,21 +143,22 @@ impl Verify for CheapVerifier {
     }
 
     fn sum(&mut self, shares: &[Share]) -> Option<MultiSignature> {
-        let header = Digest(*shares.first()?.0.first_chunk()?);
+        let header = Digest(*point(shares.first()?)?.first_chunk()?);
         let mut signers = 0;
         for share in shares {
-            let signer = u128::from_be_bytes(*share.0[32..].first_chunk()?);
+            let share = point(share)?;
+            let signer = u128::from_be_bytes(*share[32..].first_chunk()?);
             // A share that names several members, or one twice, must not pass for theirs.
-            if !signer.is_power_of_two() || signers >= signer || share.0 != stamp(&header, signer) {
+            if !signer.is_power_of_two() || signers >= signer || *share != stamp(&header, signer) {
                 return None;
             }
             signers |= signer;
         }
-        Some(MultiSignature(stamp(&header, signers)))
+        Some(MultiSignature::Bls(stamp(&header, signers)))
     }
 
     fn signed(&mut self, signers: MemberSet, header: &Digest, sum: &MultiSignature) -> bool {
-        signers.0 >> self.size == 0 && sum.0 == stamp(header, signers.0)
+        signers.0 >> self.size == 0 && *sum == MultiSignature::Bls(stamp(header, signers.0))
     }
 
     fn signed_earlier(

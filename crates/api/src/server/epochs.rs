@@ -8,7 +8,7 @@ use axum::{
     routing::get,
 };
 use base64::{Engine, prelude::BASE64_STANDARD};
-use larkspur_proof::{Batch, Committees, codec::Codec};
+use larkspur_proof::{ClosingProof, Committees, codec::Codec};
 use serde::{Deserialize, Serialize};
 use tonic::{Request, Response, server::NamedService};
 use utoipa::{IntoParams, ToSchema};
@@ -25,7 +25,7 @@ use crate::{
 /// No request has more than a number.
 const MAX_REQUEST_BYTES: usize = 1 << 10;
 
-const _: () = assert!(2 * Batch::MAX_CLOSING_CHECKPOINT_BYTES <= MAX_CLOSINGS_BYTES);
+const _: () = assert!(ClosingProof::MAX_BYTES + MAX_REQUEST_BYTES <= 2 * MAX_CLOSINGS_BYTES);
 
 /// Gives the committees that a server knows now.
 #[derive(Clone)]
@@ -44,11 +44,11 @@ pub fn router<S: Clone + Send + Sync + 'static>(
 }
 
 impl Known {
-    /// As many closing proofs from epoch `after` on as fit in one answer.
+    /// As many closing proofs from epoch `after` on as fit in one answer, and at least one.
     fn page(&self, after: u64) -> Vec<u8> {
         let mut page = Vec::new();
         for proof in self.0().closings_from(after).iter().map(Codec::to_bytes) {
-            if page.len() + proof.len() > MAX_CLOSINGS_BYTES {
+            if !page.is_empty() && page.len() + proof.len() > MAX_CLOSINGS_BYTES {
                 break;
             }
             page.extend(proof);

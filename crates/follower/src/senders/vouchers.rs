@@ -67,7 +67,7 @@ impl Window {
         }
         let tree = Suffix::new(&self.before, &self.digests);
         for certified in headers {
-            let (header, certificate) = (certified.header.clone(), later.certificate);
+            let (header, certificate) = (certified.header.clone(), later.certificate.clone());
             let voucher =
                 Voucher { header: later.header.clone(), path: tree.path(header.height.0 - 1) };
             let vouched = CertifiedHeader { header, voucher: Some(voucher), certificate };

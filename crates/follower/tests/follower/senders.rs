@@ -257,7 +257,8 @@ async fn a_client_takes_no_page_with_a_false_or_unasked_entry() {
         |height: usize, query: &Query| Excerpt::of(&chain.batches[height - 1], &query.senders);
     let [early, third, fourth] = [2, 3, 4].map(|height| excerpt(height, &asked));
     let mut uncertified = fourth.clone();
-    std::sync::Arc::make_mut(&mut uncertified.certified).certificate = third.certified.certificate;
+    std::sync::Arc::make_mut(&mut uncertified.certified).certificate =
+        third.certified.certificate.clone();
     let (_, transaction) = fourth.positions().next().unwrap();
     let mut unsigned = fourth.to_bytes();
     let at = unsigned.windows(64).position(|it| it == transaction.signature().0).unwrap();

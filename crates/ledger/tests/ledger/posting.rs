@@ -45,7 +45,7 @@ async fn a_byzantine_poster_gets_a_clear_error_and_changes_nothing() {
     let foreign = Fixture::with(4, NetworkId(*b"another1"), Parameters::default());
     let invalid_batches = [
         (certified_by(fixture.certificate(good.header(), 0..2)), Code::BadCertificate),
-        (certified_by(other.certified.certificate), Code::BadCertificate),
+        (certified_by(other.certified.certificate.clone()), Code::BadCertificate),
         (Batch { entries: other.entries.clone(), ..good.clone() }, Code::BadData),
         (Batch { checkpoint: Bytes::from_static(b"other"), ..good.clone() }, Code::BadData),
         (foreign.log().append(1, vec![]), Code::WrongNetwork),

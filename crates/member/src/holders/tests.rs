@@ -46,7 +46,7 @@ async fn finds(peers: &[Conduct], is_settled: bool) -> bool {
         others,
     });
     let mut forged = log[1].clone();
-    Arc::make_mut(&mut forged.certified).certificate = log[0].certified.certificate;
+    Arc::make_mut(&mut forged.certified).certificate = log[0].certified.certificate.clone();
     let answer = async {
         loop {
             sleep(Duration::from_millis(50)).await;

@@ -15,9 +15,11 @@ const BAD_PLACE: Error = Error::Mismatch("the transaction's place in its batch")
 
 /// Whether the signature adds up under the listed members' keys, with no other check.
 fn adds_up(file: &CommitteeFile, signers: &[usize], proof: &Preconfirmation) -> bool {
-    let key = |&member: &usize| bls::PublicKey::from_bytes(&file.members[member].certifying_key.0);
+    let key =
+        |&member: &usize| bls::PublicKey::from_bytes(file.members[member].certifying_key.bytes());
     let keys: Vec<_> = signers.iter().map(|member| key(member).unwrap()).collect();
-    let signature = bls::Signature::from_bytes(&proof.certified.certificate().signature.0).unwrap();
+    let signature =
+        bls::Signature::from_bytes(proof.certified.certificate().signature.bytes()).unwrap();
     let digest = proof.header().digest();
     let suite = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
     signature.fast_aggregate_verify(true, &digest.0, suite, &Vec::from_iter(&keys)) == BLST_SUCCESS
@@ -73,7 +75,7 @@ fn a_signer_cannot_count_twice() {
 fn a_signer_cannot_hold_two_seats() {
     let story = Story::new(4);
     let mut file = story.fixture.committee.file().clone();
-    file.members[2].certifying_key = file.members[0].certifying_key;
+    file.members[2].certifying_key = file.members[0].certifying_key.clone();
     file.members[2].possession = file.members[0].possession;
     assert!(adds_up(&file, &[0, 1, 2], &forgeries::signed_by(&story, &[0, 0, 1])));
     let shared = Error::Committee("two members share a certifying key".into());

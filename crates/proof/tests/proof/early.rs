@@ -327,7 +327,7 @@ fn evidence_against_an_early_certificate_names_only_those_who_cannot_be_honest()
 
 /// `proof`'s signature, offered as a certificate of the other kind.
 pub fn relabelled(proof: &Preconfirmation) -> Preconfirmation {
-    let (header, certificate) = (proof.header().clone(), *proof.certified.certificate());
+    let (header, certificate) = (proof.header().clone(), proof.certified.certificate().clone());
     let certified = match proof.kind() {
         CertificateKind::Early => {
             Arc::new(CertifiedHeader { header, voucher: None, certificate }).into()

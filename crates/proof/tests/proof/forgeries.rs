@@ -24,11 +24,12 @@ pub fn rogue_key(story: &Story) -> (CommitteeFile, Preconfirmation) {
     let mallory = CertifyingSecret::from_seed(&Fixture::seed(3));
     let mut file = story.fixture.committee.file().clone();
     let mut keys =
-        [mallory.public(), file.members[0].certifying_key, file.members[1].certifying_key];
-    keys[1..].iter_mut().for_each(|key| key.0[0] ^= SIGN_BIT);
-    let keys = keys.each_ref().map(|key| &key.0[..]);
+        [&mallory.public(), &file.members[0].certifying_key, &file.members[1].certifying_key]
+            .map(|key| key.bytes().to_vec());
+    keys[1..].iter_mut().for_each(|key| key[0] ^= SIGN_BIT);
+    let keys = keys.each_ref().map(|key| &key[..]);
     let rogue = bls::AggregatePublicKey::aggregate_serialized(&keys, true).unwrap();
-    file.members[3].certifying_key = CertifyingKey(rogue.to_public_key().compress());
+    file.members[3].certifying_key = CertifyingKey::Bls(rogue.to_public_key().compress());
     let proof = tampered(&signed_by(story, &[3]), |it| it.certificate.signers.0 = 0b1011);
     (file, proof)
 }

@@ -49,7 +49,7 @@ pub fn vouched(batches: &[Batch], earlier: usize, later: usize) -> Batch {
     let certified = Arc::new(CertifiedHeader {
         header: batches[earlier].header().clone(),
         voucher: Some(Voucher { header: batches[later].header().clone(), path }),
-        certificate: batches[later].certified.certificate,
+        certificate: batches[later].certified.certificate.clone(),
     });
     Batch { certified, ..batches[earlier].clone() }
 }

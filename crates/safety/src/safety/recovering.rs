@@ -72,7 +72,7 @@ impl Safety {
             let message = CertificateKind::Early.message(&header.digest());
             // The same key may have signed for another network or epoch.
             let is_ours = header.check(&self.committee).is_ok();
-            if !(is_ours && self.authenticator.is_share_of(self.me, &message, *share)) {
+            if !(is_ours && self.authenticator.is_share_of(self.me, &message, share)) {
                 return Err(Misbehaviour::by(from, "a forgery of this member's share"));
             }
             self.begin_recovery();

@@ -22,7 +22,7 @@ pub fn join(mut first: Value, second: Value) -> Value {
 pub fn committee(file: &CommitteeFile) -> Value {
     let mut keys = Vec::new();
     for member in &file.members {
-        keys.extend(PublicKey::uncompress(&member.certifying_key.0).unwrap().serialize());
+        keys.extend(PublicKey::uncompress(member.certifying_key.bytes()).unwrap().serialize());
     }
     json!({
         "network": hex(file.network.0),

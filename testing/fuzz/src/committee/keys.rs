@@ -41,7 +41,7 @@ impl Sign for Keys {
 
     fn share(&self, header: &Digest) -> Share {
         self.sign(header);
-        Share([0; _])
+        Share::Bls([0; _])
     }
 }
 
@@ -53,10 +53,14 @@ impl Verify for FakeSignatures {
     }
 
     fn sum(&mut self, shares: &[Share]) -> Option<MultiSignature> {
-        shares.iter().all(|share| *share == Share([0; _])).then_some(MultiSignature([0; _]))
+        shares
+            .iter()
+            .all(|share| *share == Share::Bls([0; _]))
+            .then_some(MultiSignature::Bls([0; _]))
     }
 
     fn signed(&mut self, signers: MemberSet, header: &Digest, sum: &MultiSignature) -> bool {
-        *sum == MultiSignature([0; _]) && signers.iter().all(|who| self.has_signed(who, *header))
+        *sum == MultiSignature::Bls([0; _])
+            && signers.iter().all(|who| self.has_signed(who, *header))
     }
 }

@@ -481,7 +481,7 @@ impl Caller {
         let is_early = !choices.one_in(4);
         let count = if is_early { Safety::on_early_share } else { Safety::on_share };
         for from in signers.iter() {
-            let share = Share([choices.one_in(16).into(); _]);
+            let share = Share::Bls([choices.one_in(16).into(); _]);
             count(&mut self.safety, from, header.height, header.digest(), share);
         }
         self.peers.signed_early.extend(is_early.then(|| header.digest()));
@@ -518,7 +518,7 @@ impl Caller {
         let own = Vec::from_iter(self.safety.log().uncertified());
         let header = choices.recent(&own)?.header.clone();
         for from in signers(choices).iter() {
-            let share = Share([choices.one_in(16).into(); _]);
+            let share = Share::Bls([choices.one_in(16).into(); _]);
             self.safety.on_share(from, header.height, header.digest(), share);
         }
         while let Ok(Some(_)) = self.safety.certify(|_| !choices.one_in(4)) {}

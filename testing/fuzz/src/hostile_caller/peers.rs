@@ -212,7 +212,7 @@ fn inbox(
 }
 
 pub fn certify(batch: &UncertifiedBatch, signers: MemberSet) -> Batch {
-    let certificate = Certificate { signers, signature: MultiSignature([0; _]) };
+    let certificate = Certificate { signers, signature: MultiSignature::Bls([0; _]) };
     let certified = CertifiedHeader { header: batch.header.clone(), voucher: None, certificate };
     let (checkpoint, entries) = (batch.checkpoint.clone(), batch.entries.clone());
     Batch { certified: Arc::new(certified), checkpoint, entries }

@@ -25,7 +25,7 @@ pub struct FalseEarlyShares;
 
 impl Behavior for FalseEarlyShares {
     fn on_send(&mut self, context: &mut Context, to: MemberId, sent: Message) -> Option<Message> {
-        let Message::EarlyShare(rank, header, share) = sent else { return Some(sent) };
+        let Message::EarlyShare(rank, header, share) = sent.clone() else { return Some(sent) };
         let rival = context.early_share(rank, Digest([to.0; 32]));
         let both = match context.rng.within(1..=40) {
             _ if !context.victims.contains(to) => return Some(sent),
@@ -101,10 +101,10 @@ pub struct ReplayEarlyShares {
 impl Behavior for ReplayEarlyShares {
     fn on_event(&mut self, context: &mut Context, event: &Event) -> bool {
         match event {
-            &Event::Message(from, Message::EarlyShare(rank, header, share))
+            &Event::Message(from, Message::EarlyShare(rank, header, ref share))
                 if context.honest.contains(from) =>
             {
-                self.shares.entry(header).or_default().push((from, share));
+                self.shares.entry(header).or_default().push((from, share.clone()));
                 // A report shows a header only to a member that has signed it.
                 if from == victim(context) {
                     let ask = [context.early_share(rank, header), Message::ReportRequest(0)];
@@ -121,7 +121,7 @@ impl Behavior for ReplayEarlyShares {
 
     fn on_tick(&mut self, context: &mut Context, _: Status) {
         for header in self.headers.iter().rev().take(REPLAYED_HEADERS) {
-            for &(to, share) in self.shares.get(&header.digest()).into_iter().flatten() {
+            for (to, share) in self.shares.get(&header.digest()).into_iter().flatten().cloned() {
                 let mut report = Report::from(Progress { qc: Qc::GENESIS.into(), tc: None });
                 report.your_early_share = Some(EarlyShare { header: header.clone(), share });
                 context.messages.push((to, Message::Report(0, report.into())));

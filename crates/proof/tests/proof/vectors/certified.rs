@@ -113,12 +113,13 @@ pub fn times(story: &Story) -> Vec<Case> {
 }
 
 /// A good signature plus the point with x = 4, which is on the curve but not in the subgroup.
-fn outside_the_subgroup(good: MultiSignature) -> MultiSignature {
+fn outside_the_subgroup(good: &MultiSignature) -> MultiSignature {
     let mut stray = [0; 48];
     (stray[0], stray[47]) = (0x80, 4);
-    let sum = bls::AggregateSignature::aggregate_serialized(&[&good.0, &stray], false).unwrap();
+    let sum =
+        bls::AggregateSignature::aggregate_serialized(&[good.bytes(), &stray], false).unwrap();
     assert!(!sum.to_signature().subgroup_check());
-    MultiSignature(sum.to_signature().compress())
+    MultiSignature::Bls(sum.to_signature().compress())
 }
 
 pub fn headers(story: &Story) -> Vec<Case> {
@@ -157,15 +158,15 @@ pub fn headers(story: &Story) -> Vec<Case> {
         signature("a signer added", |it| it.certificate.signers.0 = 0b1111),
         signature("a signer beyond the committee", |it| it.certificate.signers.0 |= 1 << 4),
         signature("the highest bit set", |it| it.certificate.signers.0 |= 1 << 127),
-        signature("a signature that is no point", |it| it.certificate.signature.0 = [0xff; 48]),
+        signature("a signature that is no point", |it| *point(it) = [0xff; 48]),
         signature("a signature without its compression flag", |it| {
-            it.certificate.signature.0[0] &= 0x7f;
+            point(it)[0] &= 0x7f;
         }),
         signature("a signature at infinity", |it| {
-            it.certificate.signature.0 = std::array::from_fn(|at| if at == 0 { 0xc0 } else { 0 });
+            *point(it) = std::array::from_fn(|at| if at == 0 { 0xc0 } else { 0 });
         }),
         signature("a signature outside the subgroup", |it| {
-            it.certificate.signature = outside_the_subgroup(it.certificate.signature);
+            it.certificate.signature = outside_the_subgroup(&it.certificate.signature);
         }),
         voucher("a vouched header changed", |it| it.header.log_time_ms += 1, "mismatch"),
         voucher("a voucher changed", |it| later(it).log_time_ms += 1, "bad_signature"),
@@ -260,7 +261,7 @@ pub fn batches(story: &Story) -> Vec<Case> {
     };
     let voided = |batch: &Batch, voids| with(batch, batch.entries.transactions(), voids);
     let reversed = Vec::from_iter(good.entries.transactions().iter().rev().cloned());
-    let unsigned = *forgeries::signed_by(story, &[0, 1, 2]).certified.certificate();
+    let unsigned = forgeries::signed_by(story, &[0, 1, 2]).certified.certificate().clone();
     let certified =
         Arc::new(CertifiedHeader { certificate: unsigned, ..(*good.certified).clone() });
     let mut padded = story.fixture.log();
@@ -338,4 +339,9 @@ pub fn evidence(story: &Story) -> Vec<Case> {
     cases.push(plain("an unknown kind of rival", "malformed").edit(|it| it[kind_of_rival] = 3));
     cases.push(plain("version 2", "version").edit(|it| it[4] = 2));
     cases
+}
+
+fn point(certified: &mut CertifiedHeader) -> &mut [u8; 48] {
+    let MultiSignature::Bls(point) = &mut certified.certificate.signature else { unreachable!() };
+    point
 }

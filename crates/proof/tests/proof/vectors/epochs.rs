@@ -127,7 +127,7 @@ fn closing_proofs(story: &Epochs) -> Vec<(&'static str, Case)> {
     let mut unlinked = story.logs[5].clone();
     unlinked.last.opened_by = story.rival(1).header().digest();
     let mut sooner = story.logs[1].clone();
-    let limit = Batch::MAX_CLOSING_CHECKPOINT_BYTES;
+    let limit = Batch::MAX_BLS_CLOSING_CHECKPOINT_BYTES;
     vec![
         ("1", all("none", &[], GOOD)),
         ("1", all("one", &[&first], GOOD)),
@@ -328,7 +328,7 @@ fn preconfirmations(story: &Epochs) -> Vec<(&'static str, Case)> {
 }
 
 fn batches(story: &Epochs) -> Vec<(&'static str, Case)> {
-    let limit = Batch::MAX_CLOSING_CHECKPOINT_BYTES;
+    let limit = Batch::MAX_BLS_CLOSING_CHECKPOINT_BYTES;
     let log = (1..).zip(&story.batches);
     let log = log.map(|(height, it)| ("1_to_3", case(&format!("height {height}"), it, GOOD)));
     log.chain([
@@ -404,7 +404,7 @@ fn evidence(story: &Epochs) -> Vec<(&'static str, Case)> {
     };
     let again = story.logs[3].clone().append(NOW_MS + 300, transactions(&story.fixtures[0], 0..1));
     let unsigned = CertifiedHeader {
-        certificate: batches[3].certified.certificate,
+        certificate: batches[3].certified.certificate.clone(),
         ..(*again.certified).clone()
     };
     let unsigned = Batch { certified: unsigned.into(), ..again.clone() };

@@ -641,7 +641,7 @@ fn a_file_that_cannot_be_used_says_why() {
     for (name, why) in [
         ("for a later release", "needs Larkspur \"9.1\" or later"),
         ("ML-DSA for a contract", "verifies only BLS and Ed25519"),
-        ("ML-DSA for certificates", "certifying keys must have the scheme bls"),
+        ("ML-DSA for certificates", "is of bls, and the file's scheme is ml-dsa-65"),
     ] {
         let text = files.iter().find(|it| it["name"] == name).unwrap()["text"].as_str().unwrap();
         assert!(Committee::from_json(text).unwrap_err().to_string().contains(why), "{name}");
