@@ -16,7 +16,7 @@ enum Place {
 }
 
 impl Place {
-    fn manifest(&self) -> Option<&Manifest> {
+    fn manifest(&self) -> Option<&Arc<Manifest>> {
         match self {
             Self::Empty => None,
             Self::Manifest(manifest) => Some(manifest),
@@ -99,7 +99,7 @@ impl Contents {
 
     /// The manifests that are here, alone or with their bundles, in order.
     pub fn manifests(&self) -> impl Iterator<Item = &Manifest> {
-        self.places.iter().filter_map(Place::manifest)
+        self.places.iter().filter_map(Place::manifest).map(Arc::as_ref)
     }
 
     /// The forced transactions of the round that the block absorbs, if that is here.
@@ -115,6 +115,23 @@ impl Contents {
     /// The places of the bundles that are missing, whether or not their manifests are.
     pub fn empty_places(&self) -> Vec<usize> {
         (0..self.places.len()).filter(|&place| self.bundle(place).is_none()).collect()
+    }
+
+    /// The places of the bundles whose manifests are missing too.
+    pub fn places_without_manifests(&self) -> Vec<usize> {
+        (0..self.places.len()).filter(|&place| self.manifest(place).is_none()).collect()
+    }
+
+    /// The manifest at one place, if it is here.
+    pub fn manifest(&self, place: usize) -> Option<&Arc<Manifest>> {
+        self.places.get(place)?.manifest()
+    }
+
+    /// The lanes whose every bundle is here.
+    pub fn whole_lanes(&self) -> MemberSet {
+        let named = self.block.bundles.iter().zip(&self.places);
+        let lacking = named.filter(|(_, at)| at.bundle().is_none()).map(|(it, _)| it.lane);
+        self.block.lanes().difference(lacking.collect())
     }
 
     /// Whether the block absorbs a round that is missing.

@@ -176,6 +176,18 @@ impl MemberSet {
         Self(self.0 & other.0)
     }
 
+    /// Those in either.
+    #[must_use]
+    pub fn union(self, other: Self) -> Self {
+        Self(self.0 | other.0)
+    }
+
+    /// Those that are not in `other`.
+    #[must_use]
+    pub fn difference(self, other: Self) -> Self {
+        Self(self.0 & !other.0)
+    }
+
     /// The members, in rising order.
     pub fn iter(self) -> impl Iterator<Item = MemberId> {
         let past_highest = (u128::BITS - self.0.leading_zeros()) as u8;

@@ -101,6 +101,11 @@ impl Context {
         self.full_block() != Load::BASE_BLOCK
     }
 
+    /// Whether this member acknowledges and votes with manifests in place of bundles.
+    pub fn takes_manifests(&self) -> bool {
+        self.committee.has_fewer_copies() && self.log_rate.is_high()
+    }
+
     /// Optimistic proposals (L8): the most that Byzantine lanes can make a leader serve to every voter.
     pub fn optimistic_bytes(&self) -> usize {
         self.full_block().bytes / 2

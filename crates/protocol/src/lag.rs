@@ -45,7 +45,7 @@ pub fn is_voting(cx: &Context, safety: &Safety) -> bool {
 pub fn lacks_voted_blocks(safety: &Safety) -> bool {
     let (tree, high) = (safety.tree(), safety.signer().high_qc().ballot.block);
     let needed = high.height.0.saturating_sub(tree.height().0) as usize;
-    let held = tree.ancestry(high).take(needed).filter(|(_, node)| node.contents().is_whole());
+    let held = tree.ancestry(high).take(needed).filter(|(_, node)| node.contents().is_derivable());
     held.count() < needed
 }
 

@@ -97,6 +97,8 @@ messages! {
         7 => Share(height: Height, header: Digest, share: Share),
         /// The sender's early share over the header of this rank and digest (C8).
         24 => EarlyShare(rank: Rank, header: Digest, share: Share),
+        /// "I have synced this block, with these of its lanes whole" (V10). Only with fewer copies.
+        39 => Stored(block: BlockId, lanes: MemberSet),
     }
     /// The next bundle of the sender's lane.
     1 [LARGE_BYTES] => Bundle(bundle: Arc<Bundle>),
@@ -188,6 +190,7 @@ impl From<VotingMessage> for Message {
             VotingMessage::Timeout(timeout, progress) => Self::Timeout(timeout, progress),
             VotingMessage::Share(height, header, share) => Self::Share(height, header, share),
             VotingMessage::EarlyShare(at, header, share) => Self::EarlyShare(at, header, share),
+            VotingMessage::Stored(block, lanes) => Self::Stored(block, lanes),
         }
     }
 }

@@ -20,6 +20,7 @@ pub enum Urgency {
     Never,
     IfQcAbove(Rank),
     IfVerdictsAreIn(BlockId),
+    IfVoteIsFree,
     IfEarlyQuorum(Height),
     IfContentsAreMissing,
     IfBundleIsDue,
@@ -35,6 +36,7 @@ impl Urgency {
                 Message::Bundle(_) => Self::IfContentsAreMissing,
                 Message::Vote(_) => Self::IfQcAbove(safety.signer().high_qc().ballot.rank()),
                 Message::Claim(block, _) => Self::IfVerdictsAreIn(*block),
+                Message::Stored(..) => Self::IfVoteIsFree,
                 Message::EarlyShare(rank, ..) => Self::IfEarlyQuorum(rank.height),
                 Message::Acknowledgements(_)
                 | Message::OrderVote(_)
@@ -110,8 +112,9 @@ impl Steps {
                 if are_in {
                     self.decided = id.height;
                 }
-                are_in
+                are_in || safety.can_release_a_vote(cx.takes_manifests())
             }
+            Urgency::IfVoteIsFree => safety.can_release_a_vote(cx.takes_manifests()),
             Urgency::IfEarlyQuorum(height) => safety.has_early_quorum(height),
             Urgency::IfContentsAreMissing => self.are_contents_missing,
             Urgency::IfBundleIsDue => mempool.is_bundle_due(cx),

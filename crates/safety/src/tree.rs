@@ -3,10 +3,10 @@
 use std::{cell::OnceCell, collections::BTreeMap, sync::Arc};
 
 use larkspur_chain::{
-    Block, BlockId, Body, Bundle, BundleRef, ChainState, Contents, Halt, Manifest, View,
+    Block, BlockId, Body, Bundle, BundleRef, ChainState, Contents, Halt, Manifest, Statement, View,
     rules::{LOG_TIME_AHEAD_MS, LOG_TIME_BEHIND_MS},
 };
-use larkspur_proof::{Committee, Digest, Height, Inbox, MemberSet};
+use larkspur_proof::{Committee, Digest, Height, Inbox, MemberId, MemberSet, Signature};
 
 use crate::{Authenticator, Tc, Verified};
 
@@ -27,8 +27,8 @@ pub struct Node {
     state: Option<Arc<ChainState>>,
     /// The parent's state, from which `state` was worked out.
     state_before: Option<Arc<ChainState>>,
-    /// Bundles that other members relayed, whose authors' signatures have yet to be verified.
-    unverified: Vec<Arc<Bundle>>,
+    /// The authors' signatures of what other members relayed, until they are verified.
+    unverified: Vec<(MemberId, Statement, Signature)>,
     /// One of those signatures was bad.
     is_forged: bool,
     /// The block's TC, if it has one that verifies. It is verified once at most.
@@ -39,12 +39,15 @@ pub struct Node {
     pub(crate) good_lanes: MemberSet,
     /// The lanes in which it found an invalid one.
     pub(crate) bad_lanes: MemberSet,
+    /// The lanes of this member's newest storage claim (V10), and of the newest that is synced.
+    pub(crate) claimed_lanes: Option<MemberSet>,
+    pub(crate) stored_lanes: MemberSet,
 }
 
 impl Node {
     fn new(contents: Contents, is_written: bool) -> Self {
         let (state, unverified, is_forged, good_lanes, bad_lanes) = Default::default();
-        let (state_before, tc) = Default::default();
+        let (state_before, tc, claimed_lanes, stored_lanes) = Default::default();
         Self {
             contents,
             state,
@@ -55,6 +58,8 @@ impl Node {
             is_written,
             good_lanes,
             bad_lanes,
+            claimed_lanes,
+            stored_lanes,
         }
     }
 
@@ -68,9 +73,9 @@ impl Node {
         &self.contents
     }
 
-    /// Whether it is complete, and each bundle is known to come from its lane's member.
+    /// Whether it is derivable, and each bundle is known to come from its lane's member.
     pub fn is_authentic(&self) -> bool {
-        self.contents.is_whole() && self.unverified.is_empty() && !self.is_forged
+        self.contents.is_derivable() && self.unverified.is_empty() && !self.is_forged
     }
 
     /// The lanes in which this member found every client's signature valid.
@@ -83,18 +88,22 @@ impl Node {
         self.bad_lanes
     }
 
+    /// With fewer copies, the lanes that this member has not synced whole.
+    pub(crate) fn unstored_lanes(&self) -> MemberSet {
+        self.block().lanes().difference(self.stored_lanes)
+    }
+
     /// The block's TC, unless it has none or a quorum did not sign it.
     pub(crate) fn verified_tc(&self, authenticator: &mut Authenticator) -> Option<&Verified<Tc>> {
         self.tc.get_or_init(|| authenticator.tc(self.block().tc.clone()?)).as_ref()
     }
 
-    /// Verifies the relayed bundles' signatures, and returns those bundles if all are good.
-    pub(crate) fn authenticate(&mut self, authenticator: &mut Authenticator) -> Vec<Arc<Bundle>> {
+    /// Verifies the relayed bundles' signatures.
+    pub(crate) fn authenticate(&mut self, authenticator: &mut Authenticator) {
         let relayed = std::mem::take(&mut self.unverified);
         if !relayed.is_empty() {
-            self.is_forged |= !authenticator.all_signed(relayed.iter().map(|it| it.authorship()));
+            self.is_forged |= !authenticator.all_signed(relayed);
         }
-        if self.is_forged { Vec::new() } else { relayed }
     }
 }
 
@@ -179,6 +188,20 @@ impl BlockTree {
         inbox.into_iter().for_each(|inbox| contents.fill_inbox(inbox));
     }
 
+    /// The same for manifests.
+    pub fn fill_manifests<'a>(
+        &mut self,
+        id: BlockId,
+        manifests: impl Fn(&BundleRef) -> Option<&'a Arc<Manifest>>,
+    ) {
+        let Some(Node { contents, .. }) = self.nodes.get_mut(&id) else { return };
+        for place in contents.places_without_manifests() {
+            if let Some(manifest) = manifests(&contents.block().bundles[place]) {
+                contents.fill_manifest(place, manifest);
+            }
+        }
+    }
+
     /// The linked blocks that absorb this round, and lack it.
     pub fn lacking(&self, inbox: &Inbox) -> Vec<BlockId> {
         let lacks = |node: &Node| {
@@ -191,10 +214,27 @@ impl BlockTree {
 
     /// Adds a bundle that another member relayed, and says whether the block lacked it.
     pub fn fill_relayed(&mut self, id: BlockId, bundle: &Arc<Bundle>) -> bool {
+        self.relay(id, bundle.manifest(), |contents, place| contents.fill(place, bundle))
+    }
+
+    /// The same for a manifest.
+    pub fn fill_relayed_manifest(&mut self, id: BlockId, manifest: &Arc<Manifest>) -> bool {
+        self.relay(id, manifest, |contents, place| contents.fill_manifest(place, manifest))
+    }
+
+    fn relay(
+        &mut self,
+        id: BlockId,
+        manifest: &Manifest,
+        fill: impl FnOnce(&mut Contents, usize) -> bool,
+    ) -> bool {
         let Some(node) = self.nodes.get_mut(&id) else { return false };
-        let place = node.block().bundles.iter().position(|name| name == bundle.name());
-        let is_new = place.is_some_and(|place| node.contents.fill(place, bundle));
-        node.unverified.extend(is_new.then(|| bundle.clone()));
+        let names = &node.block().bundles;
+        let Some(place) = names.iter().position(|it| it == manifest.name()) else { return false };
+        // A bundle has the same signature as its manifest.
+        let is_first = node.contents.manifest(place).is_none();
+        let is_new = fill(&mut node.contents, place);
+        node.unverified.extend((is_new && is_first).then(|| manifest.authorship()));
         is_new
     }
 
@@ -224,7 +264,7 @@ impl BlockTree {
 
     /// Validity and availability (V7): a block may get a vote only if it is valid, all that it
     /// names is here, its log time is near `unix_ms`, and its parent has a QC or is on this
-    /// member's disk.
+    /// member's disk. With fewer copies, manifests will do here, and the vote then waits (V11).
     pub(crate) fn is_votable(&self, id: BlockId, parent_has_qc: bool, unix_ms: u64) -> bool {
         let Some(node) = self.get(&id).filter(|node| node.state.is_some()) else { return false };
         let block = node.block();
@@ -237,6 +277,7 @@ impl BlockTree {
             || block.parent.height == self.height()
             || self.get(&block.parent).is_some_and(|parent| parent.is_written);
         node.is_authentic()
+            && (node.contents.is_whole() || self.committee.has_fewer_copies())
             && (earliest_ms..=latest_ms).contains(&block.log_time_ms)
             && is_parent_durable
             // A leader could otherwise have its own bundles sequenced by an older rule (S7).

@@ -7,9 +7,9 @@
 use std::sync::Arc;
 
 use larkspur_chain::{BlockId, Bundle, BundleRef};
-use larkspur_proof::{Committee, Digest, Height, MemberId, MemberSet, Transaction};
+use larkspur_proof::{Committee, Height, MemberId, MemberSet, Transaction};
 
-use crate::{Node, tally::ByHeight};
+use crate::{Node, claims::Claims};
 
 /// Some bundles whose clients' signatures this member will check.
 #[derive(Debug)]
@@ -90,37 +90,31 @@ pub fn unrefuted_lanes(node: &Node) -> MemberSet {
     MemberSet(node.block().lanes().0 & !node.bad_lanes.0)
 }
 
-/// What other members say that they have checked.
+/// Which lanes other members say are good.
 pub struct Verdicts {
     max_faulty: usize,
-    /// The block, and the lanes in it, that each member says are good.
-    claims: ByHeight<(Digest, MemberSet)>,
+    claims: Claims,
 }
 
 impl Verdicts {
     pub fn new(committee: &Committee, sequenced: Height) -> Self {
-        Self { max_faulty: committee.max_faulty(), claims: ByHeight::new(sequenced) }
+        Self { max_faulty: committee.max_faulty(), claims: Claims::new(sequenced) }
     }
 
     pub fn add_claim(&mut self, from: MemberId, block: BlockId, lanes: MemberSet) {
-        if let Some(claims) = self.claims.at_mut(block.height) {
-            let known = claims.get(&from).filter(|(digest, _)| *digest == block.digest);
-            let known = known.map_or(0, |(_, known)| known.0);
-            claims.insert(from, (block.digest, MemberSet(known | lanes.0)));
-        }
+        self.claims.add(from, block, lanes);
     }
 
     /// The verdict on signatures (K2): a lane is decided once this member has checked it, or f+1
     /// others say that it is good.
     pub fn undecided_lanes(&self, id: BlockId, node: &Node) -> MemberSet {
-        let claims = self.claims.at(id.height);
-        let claims: Vec<_> = claims.filter(|(_, (digest, _))| *digest == id.digest).collect();
-        let is_undecided = |&lane: &MemberId| {
-            let witnesses = claims.iter().filter(|(_, (_, lanes))| lanes.contains(lane));
-            witnesses.count() <= self.max_faulty
-        };
-        let unchecked = MemberSet(node.block().lanes().0 & !node.good_lanes.0 & !node.bad_lanes.0);
-        unchecked.iter().filter(is_undecided).collect()
+        let unchecked = unrefuted_lanes(node).difference(node.good_lanes);
+        self.claims.short_of(self.max_faulty + 1, id, unchecked)
+    }
+
+    /// The lanes that are decided so far, and good.
+    pub fn known_good(&self, id: BlockId, node: &Node) -> MemberSet {
+        unrefuted_lanes(node).difference(self.undecided_lanes(id, node))
     }
 
     /// The good lanes of a block, once it is derivable and every lane in it is decided.
@@ -131,6 +125,6 @@ impl Verdicts {
     }
 
     pub fn forget_up_to(&mut self, sequenced: Height) {
-        self.claims.raise_floor(sequenced);
+        self.claims.forget_up_to(sequenced);
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use larkspur_chain::{Ballot, View};
 use larkspur_proof::{Header, MemberSet, Share, Signature, Tc, codec_of_fields};
 
-/// "I hold this block and all that it names, and my rules let me vote for it."
+/// "This block and all that it names are stored (V7, V11), and my rules let me vote for it."
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Vote {
     /// What it is for.

@@ -7,8 +7,8 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use larkspur_chain::{ChainLink, Rank, Record, Write};
-use larkspur_proof::{Digest, Height, Share};
+use larkspur_chain::{BlockId, ChainLink, Rank, Record, Write};
+use larkspur_proof::{Digest, Height, MemberSet, Share};
 
 use crate::{Progress, Timeout, Vote};
 
@@ -29,6 +29,8 @@ pub enum VotingMessage {
     /// An early share over the header of this rank and digest. Like an order vote, it needs only
     /// the safety state on disk (D2).
     EarlyShare(Rank, Digest, Share),
+    /// "I have synced this block, with these of its lanes whole" (V10). It is not signed.
+    Stored(BlockId, MemberSet),
 }
 
 /// A message that must not leave until the safety state behind it is on disk.
@@ -47,6 +49,10 @@ impl Unsynced {
 pub struct Durable(VotingMessage);
 
 impl Durable {
+    pub(crate) fn peek(&self) -> &VotingMessage {
+        &self.0
+    }
+
     /// The message.
     pub fn into_message(self) -> VotingMessage {
         self.0
@@ -56,7 +62,7 @@ impl Durable {
 /// The kind of a [`VotingMessage`] that waits. The message itself must not be seen yet (D1).
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Waiting {
-    /// A vote.
+    /// A vote, or a storage claim.
     Vote,
     /// An order vote.
     OrderVote,
@@ -140,9 +146,12 @@ struct Held {
 }
 
 impl Held {
-    /// A vote needs its block on disk (V7), and a share its batch (C2).
+    /// A vote and a storage claim need their block on disk (V7, V10), and a share its batch (C2).
     fn needs_the_log(&self) -> bool {
-        matches!(self.message, VotingMessage::Vote(_) | VotingMessage::Share(..))
+        matches!(
+            self.message,
+            VotingMessage::Vote(_) | VotingMessage::Stored(..) | VotingMessage::Share(..)
+        )
     }
 }
 
@@ -205,7 +214,7 @@ impl WriteBuffer {
     /// The messages that wait for a sync to begin.
     pub fn unsynced(&self) -> impl Iterator<Item = Waiting> {
         self.held.iter().filter(|held| self.lacks_a_sync(held)).map(|held| match held.message {
-            VotingMessage::Vote(_) => Waiting::Vote,
+            VotingMessage::Vote(_) | VotingMessage::Stored(..) => Waiting::Vote,
             VotingMessage::OrderVote(_) => Waiting::OrderVote,
             VotingMessage::Timeout(..) => Waiting::Timeout,
             VotingMessage::Share(..) => Waiting::Share,

@@ -50,7 +50,7 @@ impl Kind {
             Message::OrderVote(_) | Message::Committed(_) => Self::OrderVote,
             Message::Timeout(..) => Self::Timeout,
             Message::Complaint(_) => Self::Complaint,
-            Message::Claim(..) => Self::Checked,
+            Message::Claim(..) | Message::Stored(..) => Self::Checked,
             Message::Share(..) | Message::EarlyShare(..) => Self::Share,
             Message::Report(..) => Self::Report,
             Message::Blocks(..)

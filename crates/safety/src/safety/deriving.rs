@@ -20,9 +20,9 @@ impl Safety {
         self.verdicts.add_claim(from, block, lanes);
     }
 
-    /// Notes what this member's own checks have found in the bundles of a complete block.
+    /// Notes what this member's own checks have found in the bundles of a block.
     pub fn record_findings(&mut self, id: BlockId, of: impl Fn(&BundleRef) -> Option<Finding>) {
-        if let Some(node) = self.tree.get_mut(&id).filter(|node| node.contents().is_whole()) {
+        if let Some(node) = self.tree.get_mut(&id) {
             verdicts::record(node, of);
         }
     }
@@ -40,6 +40,11 @@ impl Safety {
     /// be in the tree, and need not be valid.
     pub fn undecided_lanes(&self, id: BlockId) -> MemberSet {
         self.verdicts.undecided_lanes(id, self.tree.get(&id).expect("it is in the tree"))
+    }
+
+    /// The lanes of a block that are known to be good, by this member's checks or by others' claims.
+    pub fn known_good_lanes(&self, id: BlockId) -> MemberSet {
+        self.tree.get(&id).map_or_else(MemberSet::default, |it| self.verdicts.known_good(id, it))
     }
 
     /// Gives an early share to each batch ahead of the log that may have one (C7, C8).
@@ -253,6 +258,7 @@ impl Safety {
         self.starts.on_appended(&self.committee, checkpoint);
         self.views.forget_qcs_below(block.height);
         self.verdicts.forget_up_to(block.height);
+        self.stored.forget_up_to(block.height);
         self.tree.set_root(checkpoint.state.clone());
         Ok(())
     }

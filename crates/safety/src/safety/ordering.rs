@@ -19,14 +19,16 @@ impl Safety {
         self.signer.bundle(self.me, cursor, transactions)
     }
 
-    /// Verifies the relayed bundles of a complete block, and returns them if all are authentic.
-    pub fn authenticate(&mut self, id: BlockId) -> Vec<Arc<Bundle>> {
-        let node = self.tree.get_mut(&id);
-        node.map_or_else(Vec::new, |node| node.authenticate(&mut self.authenticator))
+    /// Verifies the signatures of a block's relayed bundles and manifests.
+    pub fn authenticate(&mut self, id: BlockId) {
+        if let Some(node) = self.tree.get_mut(&id) {
+            node.authenticate(&mut self.authenticator);
+        }
     }
 
     /// Votes for a block of the current view if the voting rules (V1 to V3, V7) allow, and says
-    /// whether it did. The block and all that it names are written in the same sync as the vote.
+    /// whether it did. The block, and all that is here of what it names, are written in the same sync
+    /// as the vote.
     pub fn vote(&mut self, id: BlockId, unix_ms: u64) -> bool {
         let Some(node) = self.tree.get(&id) else { return false };
         let (block, qc) = (node.block(), self.views.qc_for(node.block().parent));
@@ -46,7 +48,7 @@ impl Safety {
             return false;
         }
         let Some(vote) = self.signer.vote(block, qc, tc) else { return false };
-        self.write_body(id);
+        self.write_and_claim(id);
         self.writes.hold([vote]);
         true
     }

@@ -38,10 +38,10 @@ impl Safety {
     }
 
     /// Releases the messages that waited for a sync (D1). It releases none after a halt, or for a
-    /// sync that began before a restart.
+    /// sync that began before a restart. With fewer copies, votes may wait for [`Self::release_votes`].
     pub fn finish_sync(&mut self, synced: Synced) -> Vec<Durable> {
         let released = self.writes.finish_sync(synced);
-        if self.phase.halt().is_none() { released } else { Vec::new() }
+        if self.phase.halt().is_none() { self.withhold_votes(released) } else { Vec::new() }
     }
 
     pub(super) fn write_body(&mut self, id: BlockId) {

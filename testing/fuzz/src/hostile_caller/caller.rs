@@ -310,7 +310,7 @@ impl Caller {
                 0 => _ = safety.vote(id, choices.near(proposal.block.log_time_ms)),
                 1 => _ = safety.tree_mut().link(id),
                 2 => _ = safety.tree_mut().fill_relayed(id, &choices.recent(&proposal.bundles)?),
-                3 => _ = safety.authenticate(id),
+                3 => safety.authenticate(id),
                 4 => safety.accept_own_lane(id),
                 5 => safety.on_claim(choices.member(), id, lanes),
                 _ => {
@@ -564,7 +564,7 @@ impl Caller {
                 assert!(is_noticed, "R2: it overlooked an early share that is newer than its disk");
                 shown
             }
-            VotingMessage::Share(..) | VotingMessage::OrderVote(_) => {
+            VotingMessage::Share(..) | VotingMessage::OrderVote(_) | VotingMessage::Stored(..) => {
                 let batch = peers::certify(self.proposal(choices)?.log.last()?, signers(choices));
                 self.safety.on_certificate(from, &batch.certified)
             }

@@ -127,6 +127,7 @@ impl Oracle {
                 on_disk.voted().rank() >= vote.ballot.rank()
                     && disk.bodies.iter().any(|body| body.key == vote.ballot.block.digest)
             }
+            VotingMessage::Stored(id, _) => disk.bodies.iter().any(|body| body.key == id.digest),
             &VotingMessage::OrderVote(rank) => {
                 assert!(peers.qcs().any(|qc| qc.rank() == rank), "V5: an order vote has no QC");
                 assert!(rank.view > self.timed_out, "V5: an order vote in a view given up");
