@@ -33,6 +33,7 @@ impl Place {
 #[derive(Clone, Debug)]
 pub struct Contents {
     block: Arc<Block>,
+    lanes: MemberSet,
     /// One place for each bundle that the block names.
     places: Vec<Place>,
     missing_manifests: usize,
@@ -45,6 +46,7 @@ impl Contents {
     pub fn new(block: Arc<Block>) -> Option<Self> {
         let count = block.bundles.len();
         block.is_within_limits().then(|| Self {
+            lanes: block.lanes(),
             block,
             places: vec![Place::Empty; count],
             missing_manifests: count,
@@ -56,6 +58,11 @@ impl Contents {
     /// The block.
     pub fn block(&self) -> &Arc<Block> {
         &self.block
+    }
+
+    /// [`Block::lanes`], which is worked out only once.
+    pub fn lanes(&self) -> MemberSet {
+        self.lanes
     }
 
     /// Puts a bundle in its place, if it is the one named there, and says whether it did.
@@ -131,7 +138,7 @@ impl Contents {
     pub fn whole_lanes(&self) -> MemberSet {
         let named = self.block.bundles.iter().zip(&self.places);
         let lacking = named.filter(|(_, at)| at.bundle().is_none()).map(|(it, _)| it.lane);
-        self.block.lanes().difference(lacking.collect())
+        self.lanes.difference(lacking.collect())
     }
 
     /// Whether the block absorbs a round that is missing.

@@ -90,7 +90,7 @@ impl Node {
 
     /// With fewer copies, the lanes that this member has not synced whole.
     pub(crate) fn unstored_lanes(&self) -> MemberSet {
-        self.block().lanes().difference(self.stored_lanes)
+        self.contents.lanes().difference(self.stored_lanes)
     }
 
     /// The block's TC, unless it has none or a quorum did not sign it.

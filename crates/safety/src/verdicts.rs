@@ -70,7 +70,7 @@ impl Finding {
 
 /// A lane's part of a block is good once every bundle in it was found good, and bad once any was not (K2).
 pub(crate) fn record(node: &mut Node, finding_of: impl Fn(&BundleRef) -> Option<Finding>) {
-    let lanes = node.block().lanes();
+    let lanes = node.contents().lanes();
     let (mut good, mut bad) = (lanes, MemberSet::default());
     for name in node.block().bundles.iter().filter(|name| lanes.contains(name.lane)) {
         let is_good = finding_of(name).filter(|it| it.name == *name).map(|it| it.is_good);
@@ -87,18 +87,17 @@ pub(crate) fn record(node: &mut Node, finding_of: impl Fn(&BundleRef) -> Option<
 
 /// The lanes of a block in which no bad signature has been found so far.
 pub fn unrefuted_lanes(node: &Node) -> MemberSet {
-    MemberSet(node.block().lanes().0 & !node.bad_lanes.0)
+    node.contents().lanes().difference(node.bad_lanes)
 }
 
 /// Which lanes other members say are good.
 pub struct Verdicts {
-    max_faulty: usize,
     claims: Claims,
 }
 
 impl Verdicts {
     pub fn new(committee: &Committee, sequenced: Height) -> Self {
-        Self { max_faulty: committee.max_faulty(), claims: Claims::new(sequenced) }
+        Self { claims: Claims::new(committee.max_faulty() + 1, sequenced) }
     }
 
     pub fn add_claim(&mut self, from: MemberId, block: BlockId, lanes: MemberSet) {
@@ -109,7 +108,7 @@ impl Verdicts {
     /// others say that it is good.
     pub fn undecided_lanes(&self, id: BlockId, node: &Node) -> MemberSet {
         let unchecked = unrefuted_lanes(node).difference(node.good_lanes);
-        self.claims.short_of(self.max_faulty + 1, id, unchecked)
+        self.claims.lacking(id, unchecked)
     }
 
     /// The lanes that are decided so far, and good.

@@ -43,7 +43,7 @@ impl Safety {
     /// The lanes of a block that this member has not stored, and too few others have.
     pub fn lanes_short_of_copies(&self, id: BlockId) -> MemberSet {
         let unstored = self.tree.get(&id).map_or_else(MemberSet::default, Node::unstored_lanes);
-        self.stored.short_of(self.committee.copies(), id, unstored)
+        self.stored.lacking(id, unstored)
     }
 
     /// Writes and claims the lanes that have become whole since the member signed its vote for a
