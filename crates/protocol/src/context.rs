@@ -12,6 +12,7 @@ use crate::{
     clock::Clock,
     disk::SyncTimer,
     final_demand::FinalDemand,
+    manifest_mode::ManifestMode,
     message::NonVoting,
     outbox::Outbox,
     pace::Pace,
@@ -35,6 +36,7 @@ pub struct Context {
     pub disk: SyncTimer,
     pub scale: Scale,
     pub log_rate: LogRate,
+    pub manifest_mode: ManifestMode,
     pub aside: Aside,
     /// The round trip within which a quorum has lately answered. Byzantine members cannot lengthen it.
     pub round_trip_ms: u64,
@@ -101,9 +103,9 @@ impl Context {
         self.full_block() != Load::BASE_BLOCK
     }
 
-    /// Whether this member acknowledges and votes with manifests in place of bundles.
+    /// Whether this member acknowledges and votes with manifests in place of bundles (H1).
     pub fn takes_manifests(&self) -> bool {
-        self.committee.has_fewer_copies() && self.log_rate.is_high()
+        self.committee.has_fewer_copies() && self.manifest_mode.is_on(self.clock.now_ms)
     }
 
     /// Optimistic proposals (L8): the most that Byzantine lanes can make a leader serve to every voter.

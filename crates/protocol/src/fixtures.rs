@@ -82,6 +82,7 @@ impl Member {
                 clock: Clock::new(Now::default()),
                 rng: ChaCha20Rng::from_seed([0; 32]),
                 scale: Default::default(),
+                manifest_mode: Default::default(),
                 aside: Default::default(),
                 log_rate: crate::sync::LogRate::new(tuning.high_rate_mbit()),
                 relief: Relief::new(committee.size()),

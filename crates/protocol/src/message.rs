@@ -8,8 +8,8 @@ use larkspur_chain::{
     Block, BlockId, Bundle, BundleRef, Cursor, Manifest, PartialBatch, Rank, View, WholePart,
 };
 use larkspur_proof::{
-    Batch, CertifiedHeader, ClosingProof, Digest, Error, Height, Inbox, MemberSet, Round, Share,
-    codec::Codec, codec_of_fields,
+    Batch, CertifiedHeader, ClosingProof, Digest, Error, Height, Inbox, MemberId, MemberSet, Round,
+    Share, codec::Codec, codec_of_fields,
 };
 use larkspur_safety::{EarlyShare, Progress, Standing, Timeout, Vote, VotingMessage};
 
@@ -137,7 +137,7 @@ messages! {
     /// "I have no certified batch of this height."
     21 => Lacking(height: Height),
     /// See [`Acknowledgements`].
-    22 => Acknowledgements(acknowledgements: Acknowledgements),
+    22 [CLOSING_BYTES] => Acknowledgements(acknowledgements: Acknowledgements),
     /// "I have committed the block of this rank."
     23 => Committed(rank: Rank),
     /// "I am fetching batches, and have no use for new bundles", or "I have again" (R11).
@@ -164,7 +164,7 @@ messages! {
     38 => FinalWanted,
     /// "This epoch has closed, and I have left it" (N5).
     40 [CLOSING_BYTES] => Closed(proof: ClosingProof),
-    /// The manifest of the next bundle of the sender's lane. No member sends this or the next yet.
+    /// The manifest of the next bundle of the sender's lane, with the sender's signature (H2).
     41 => Manifest(manifest: Arc<Manifest>),
     /// The manifest of a bundle that was asked for, and the block of the request.
     42 => FetchedManifest(block: Option<BlockId>, manifest: Arc<Manifest>),
@@ -178,8 +178,8 @@ messages! {
     46 => PartsRequest(height: Height, numbers: Vec<u32>),
     /// One of them.
     47 [LARGE_BYTES] => Part(height: Height, part: WholePart),
-    /// "Only these members get the payloads of my lane." No member says this yet.
-    50 => Holders(holders: MemberSet),
+    /// See [`Appointment`].
+    50 => Holders(appointment: Appointment),
 }
 
 impl From<VotingMessage> for Message {
@@ -240,7 +240,8 @@ impl Message {
 pub struct Acknowledgements {
     /// "These came from their own members, and I will keep them until my log passes them" (L4).
     pub held: Vec<BundleRef>,
-    /// The same of bundles of which the sender has only the manifest. No member says this yet.
+    /// The same of bundles of which the sender has only the manifest, or of which it lacks an earlier
+    /// one whole (H4).
     pub manifests: Vec<BundleRef>,
     /// "A quorum acknowledged these half a deadline ago, and they are not committed" (L5).
     pub overdue: Vec<BundleRef>,
@@ -251,9 +252,23 @@ pub struct Acknowledgements {
 codec_of_fields!(Acknowledgements { held, manifests, overdue, queue_ms });
 
 impl Acknowledgements {
-    /// The most names in either list, so that the message is small.
+    /// The most names in one list, so that the message is small.
     pub const MAX_NAMES: usize = 1024;
 }
+
+/// Where a member sends its lane's payloads, in a network with fewer copies (H2).
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Appointment {
+    /// Its lane's holders: itself, and then the others in the order in which they check (K1). With none
+    /// named, everyone holds the lane.
+    pub holders: Vec<MemberId>,
+    /// The lowest-numbered member that is very near it.
+    pub site: MemberId,
+    /// Whether it takes manifests in place of other lanes' bundles (H1).
+    pub takes_manifests: bool,
+}
+
+codec_of_fields!(Appointment { holders, site, takes_manifests });
 
 /// How far the committee is, as far as one member can prove it.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -33,7 +33,7 @@ impl Urgency {
             Event::Submit(_) => Self::IfBundleIsDue,
             Event::FinalWanted => Self::Never,
             Event::Message(_, message) => match message {
-                Message::Bundle(_) => Self::IfContentsAreMissing,
+                Message::Bundle(_) | Message::Manifest(_) => Self::IfContentsAreMissing,
                 Message::Vote(_) => Self::IfQcAbove(safety.signer().high_qc().ballot.rank()),
                 Message::Claim(block, _) => Self::IfVerdictsAreIn(*block),
                 Message::Stored(..) => Self::IfVoteIsFree,
@@ -43,6 +43,7 @@ impl Urgency {
                 | Message::Committed(_)
                 | Message::Share(..)
                 | Message::FinalWanted
+                | Message::Holders(_)
                 | Message::Time(..) => Self::Never,
                 _ => Self::Always,
             },

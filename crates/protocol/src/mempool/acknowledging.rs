@@ -22,14 +22,19 @@ impl Mempool {
         cx: &Context,
         safety: &Safety,
         from: MemberId,
-        Acknowledgements { held, overdue, queue_ms, .. }: Acknowledgements,
+        Acknowledgements { held, manifests, overdue, queue_ms }: Acknowledgements,
     ) {
         let now_ms = cx.clock.now_ms;
         self.queueing.on_reported(from, queue_ms, now_ms);
-        for name in held.into_iter().filter(|name| is_unsequenced(safety, name)) {
+        let manifests = manifests.into_iter().filter(|_| cx.committee.has_fewer_copies());
+        let words = manifests.map(|name| (Word::Manifest, name));
+        let words = words.chain(held.into_iter().map(|name| (Word::Acknowledgement, name)));
+        for (word, name) in words.filter(|(_, name)| is_unsequenced(safety, name)) {
+            // Payloads that followed their manifest were sent later than the bundle.
+            let is_timed = name.lane == cx.me && !self.acknowledgers(&name).contains(from);
             let lane = &mut self.pool[name.lane];
-            if lane.availability.add(from, Word::Acknowledgement, name, now_ms)
-                && name.lane == cx.me
+            if lane.availability.add(from, word, name, now_ms)
+                && is_timed
                 && let Some(sent_ms) = lane.arrived_ms(&name)
             {
                 self.queueing.on_acknowledged(from, now_ms - sent_ms, now_ms);
@@ -54,9 +59,30 @@ impl Mempool {
     pub(super) fn acknowledge_lane(&mut self, cx: &Context, safety: &Safety, id: MemberId) {
         let sequenced = safety.tree().root().cursors[id.index()];
         let allowance = if id == cx.me { u64::MAX } else { self.window.allowance(id) };
-        while let Some(name) = self.pool.acknowledge(id, (sequenced, allowance), cx.clock.now_ms) {
-            self.say(cx, Word::Acknowledgement, name);
+        let committed = safety.committed_state().cursors[id.index()];
+        for name in std::mem::take(&mut self.pool[id].completed) {
+            self.acknowledge_bundle(cx, name, committed);
         }
+        let (limits, now_ms) = ((sequenced, allowance), cx.clock.now_ms);
+        while let Some(name) = self.pool.acknowledge(id, limits, cx.takes_manifests(), now_ms) {
+            self.acknowledge_bundle(cx, name, committed);
+        }
+    }
+
+    /// Acknowledges a bundle that this member has promised to keep: whole if it may (H4).
+    pub(super) fn acknowledge_bundle(&mut self, cx: &Context, name: BundleRef, committed: Cursor) {
+        let lane = &mut self.pool[name.lane];
+        if !cx.committee.has_fewer_copies() {
+            return self.say(cx, Word::Acknowledgement, name);
+        }
+        let Some(is_whole) = lane.get(&name).map(|it| it.whole().is_some()) else { return };
+        if is_whole && lane.is_whole_before(cx.me, name.cursor, committed) {
+            return self.say(cx, Word::Acknowledgement, name);
+        }
+        if is_whole {
+            lane.completed.insert(name);
+        }
+        self.say(cx, Word::Manifest, name);
     }
 
     pub(super) fn say(&mut self, cx: &Context, word: Word, name: BundleRef) {
@@ -65,6 +91,7 @@ impl Mempool {
             let (unsent, _) = self.unsent.get_or_insert((Acknowledgements::default(), now_ms));
             match word {
                 Word::Acknowledgement => unsent.held.push(name),
+                Word::Manifest => unsent.manifests.push(name),
                 Word::Report => unsent.overdue.push(name),
             }
         }
@@ -75,8 +102,9 @@ impl Mempool {
     pub fn announce(&mut self, cx: &mut Context, queue_ms: u64) {
         let optimistic_bytes = cx.optimistic_bytes();
         let is_due = |(unsent, since_ms): &mut (Acknowledgements, u64)| {
-            cx.should_broadcast(*since_ms, cx.tick_ms())
-                || 2 * unsent.held.iter().map(|it| it.load.bytes).sum::<usize>() > optimistic_bytes
+            let bytes: usize =
+                unsent.held.iter().chain(&unsent.manifests).map(|it| it.load.bytes).sum();
+            cx.should_broadcast(*since_ms, cx.tick_ms()) || 2 * bytes > optimistic_bytes
         };
         if let Some((unsent, _)) = self.unsent.take_if(is_due) {
             cx.relief.on_reported(cx.me, queue_ms, cx.clock.now_ms);
@@ -117,7 +145,9 @@ impl Mempool {
         (attempt, mut cursors): (u64, Vec<Cursor>),
     ) {
         let (pooled, sequenced) = (&self.pool[from], &safety.tree().root().cursors);
-        cursors.retain(|&cursor| cursor >= sequenced[from.index()] && !pooled.has_received(cursor));
+        cursors.retain(|&cursor| {
+            cursor >= sequenced[from.index()] && !pooled.has_received(cursor, cx.takes_manifests())
+        });
         if !cursors.is_empty() && !is_far_behind(safety) {
             cx.outbox.send(Recipient::One(from), NonVoting::Lost(attempt, cursors));
         }
@@ -125,7 +155,7 @@ impl Mempool {
 
     /// A peer answers that these of this member's bundles have not come.
     pub fn on_lost(&mut self, cx: &mut Context, from: MemberId, answer: (u64, &[Cursor])) {
-        self.retransmission.on_lost(cx, &self.lane, from, answer);
+        self.retransmission.on_lost(cx, (&self.lane, &self.dispersal), from, answer);
     }
 }
 
@@ -137,18 +167,19 @@ fn said<'a>(
 ) -> Acknowledgements {
     let names =
         |word| lanes.clone().flat_map(move |it| it.availability.said_by(me, word).take(most));
-    let (held, overdue) = (names(Word::Acknowledgement).collect(), names(Word::Report).collect());
-    Acknowledgements { held, overdue, ..Acknowledgements::default() }
+    let [held, manifests, overdue] =
+        [Word::Acknowledgement, Word::Manifest, Word::Report].map(|word| names(word).collect());
+    Acknowledgements { held, manifests, overdue, queue_ms: 0 }
 }
 
 /// Sends as many messages as the names need.
 fn send(cx: &mut Context, to: Recipient, mut rest: Acknowledgements) {
     let first =
         |names: &mut Vec<_>| names.drain(..names.len().min(Acknowledgements::MAX_NAMES)).collect();
-    while !rest.held.is_empty() || !rest.overdue.is_empty() {
-        let (held, overdue) = (first(&mut rest.held), first(&mut rest.overdue));
-        let part =
-            Acknowledgements { held, manifests: Vec::new(), overdue, queue_ms: rest.queue_ms };
+    while !rest.held.is_empty() || !rest.manifests.is_empty() || !rest.overdue.is_empty() {
+        let [held, manifests, overdue] =
+            [&mut rest.held, &mut rest.manifests, &mut rest.overdue].map(first);
+        let part = Acknowledgements { held, manifests, overdue, queue_ms: rest.queue_ms };
         cx.outbox.send(to, NonVoting::Acknowledgements(part));
     }
 }

@@ -3,10 +3,10 @@
 
 use std::{iter, sync::Arc};
 
-use larkspur_chain::{Bundle, BundleRef, ChainState};
+use larkspur_chain::{Bundle, BundleRef, ChainState, Cursor, Manifest};
 use larkspur_proof::MemberSet;
 
-use super::{Mempool, availability::Word};
+use super::{Mempool, received::Received};
 use crate::context::Context;
 
 /// The most bundles of one lane that are fetched before a block names them.
@@ -14,15 +14,20 @@ const MOST_AHEAD: usize = 16;
 
 impl Mempool {
     /// The bundles that this member lacks, of the available ones that a leader would take after
-    /// `parent` (L3). The lanes take turns, as they do in a block.
-    pub fn lacking(&self, parent: &ChainState) -> Vec<BundleRef> {
+    /// `parent` (L3). The lanes take turns, as they do in a block. With each is whether its manifest
+    /// will do. It will not for one that is available only once this member has it whole (H4).
+    pub fn lacking(&self, cx: &Context, parent: &ChainState) -> Vec<(BundleRef, bool)> {
+        let takes_manifests = cx.takes_manifests();
+        let will_do = |it: &Received| takes_manifests || it.whole().is_some();
         let mut lacking = Vec::new();
         for (lane, &cursor) in self.pool.lanes.iter().zip(&parent.cursors) {
             let run = iter::successors(lane.availability.next(cursor), |name| {
                 lane.availability.next(name.cursor.next()).filter(|next| next.cursor > name.cursor)
             });
-            let names = run.filter(|name| lane.get(name).is_none());
-            lacking.extend(names.take(MOST_AHEAD).copied().enumerate());
+            let names = run.filter(|name| !lane.get(name).is_some_and(will_do));
+            let unheld = lane.availability.unheld().iter().filter(|name| name.cursor >= cursor);
+            let names = names.map(|&it| (it, takes_manifests)).chain(unheld.map(|&it| (it, false)));
+            lacking.extend(names.take(MOST_AHEAD).enumerate());
         }
         lacking.sort_by_key(|(turn, _)| *turn);
         lacking.into_iter().map(|(_, name)| name).collect()
@@ -33,8 +38,14 @@ impl Mempool {
         name.cursor >= self.pool[name.lane].awaited_cursor() && cx.peers.heard().contains(name.lane)
     }
 
-    /// The members that have acknowledged it.
+    /// The members that have acknowledged it whole.
     pub fn holders(&self, name: &BundleRef) -> MemberSet {
+        let tally = self.pool.get(name.lane).and_then(|it| it.availability.tally(name));
+        tally.map_or(MemberSet::default(), |tally| tally.whole)
+    }
+
+    /// Those, and the ones that have acknowledged its manifest. Each has verified its member's signature.
+    pub fn acknowledgers(&self, name: &BundleRef) -> MemberSet {
         let tally = self.pool.get(name.lane).and_then(|it| it.availability.tally(name));
         tally.map_or(MemberSet::default(), |tally| tally.acknowledged)
     }
@@ -64,18 +75,30 @@ impl Mempool {
     /// Keeps a fetched bundle if it is available, and acknowledges it (L4). An honest member has verified
     /// its signature, and as a quorum has acknowledged it already, that helps no rival to a quorum.
     pub fn on_fetched(&mut self, cx: &Context, bundle: &Arc<Bundle>) {
-        let lane = bundle.name().lane;
+        self.keep_fetched(cx, &Received::Whole(bundle.clone()));
+    }
+
+    /// The same for a manifest.
+    #[expect(dead_code, reason = "the fetcher does not ask for manifests yet")]
+    pub fn on_fetched_manifest(&mut self, cx: &Context, manifest: &Arc<Manifest>) {
+        if cx.takes_manifests() {
+            self.keep_fetched(cx, &Received::Manifest(manifest.clone()));
+        }
+    }
+
+    fn keep_fetched(&mut self, cx: &Context, bundle: &Received) {
+        let (name, lane) = (*bundle.name(), &mut self.pool[bundle.name().lane]);
+        lane.complete(bundle);
         // In its own lane, a member's acknowledgement shows that it has sent the bundle to all (L5).
-        if self.pool[lane].availability.keep(bundle) && lane != cx.me {
-            self.say(cx, Word::Acknowledgement, *bundle.name());
+        if lane.availability.keep(bundle, cx.clock.now_ms) && name.lane != cx.me {
+            // If only committed bundles are missing before it, the next step will find that.
+            self.acknowledge_bundle(cx, name, Cursor::default());
         }
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use larkspur_chain::Cursor;
-
     use super::*;
     use crate::{Acknowledgements, fixtures::Member};
 
@@ -101,10 +124,10 @@ mod tests {
             [(1, 0), (2, 0), (2, 1), (2, 2), (2, 3)].map(|(it, nth)| bundle(2, it, nth));
         acknowledge(member, 5, &[&passed, &first, &second, &after_gap]);
         acknowledge(member, 4, &[&short]);
-        let lacking = |it: &Member| it.mempool.lacking(it.safety.committed_state());
-        assert_eq!(lacking(member), [*first.name(), *second.name()]);
+        let lacking = |it: &Member| it.mempool.lacking(&it.cx, it.safety.committed_state());
+        assert_eq!(lacking(member), [(*first.name(), false), (*second.name(), false)]);
         member.mempool.on_fetched(&member.cx, &first);
-        assert_eq!(lacking(member), [*second.name()]);
+        assert_eq!(lacking(member), [(*second.name(), false)]);
     }
 
     #[test]

@@ -49,7 +49,8 @@ impl Mempool {
             (cx.clock.now_ms - sent_ms) / REPEAT_ROUND_TRIPS < cx.peers.least_trip_ms(peer)
         };
         let far = cx.peers.heard().iter().filter(has_time);
-        MemberSet::from_iter(far.chain(self.holders(name).iter())).len() >= cx.committee.quorum()
+        MemberSet::from_iter(far.chain(self.acknowledgers(name).iter())).len()
+            >= cx.committee.quorum()
     }
 
     /// A small message, on the connection that carries no bundles, was answered after `trip_ms`.

@@ -1,6 +1,7 @@
 //! Every lane's unsequenced bundles, and which of them to acknowledge (L4).
 
 use std::{
+    collections::BTreeSet,
     ops::{Index, IndexMut},
     sync::Arc,
 };
@@ -10,8 +11,9 @@ use larkspur_proof::{Committee, MemberId};
 
 use super::{
     advance::Shortage,
-    availability::Availability,
+    availability::{Availability, Tally},
     queue::{Held, Queue},
+    received::Received,
     stockpiles::LastTurn,
 };
 use crate::{admission::cost, scale::Growth};
@@ -27,6 +29,8 @@ pub struct PooledLane {
     /// What this member has promised to keep. At the bound it acknowledges no more.
     pub acknowledged: Queue,
     pub availability: Availability,
+    /// The bundles that this member has whole, but has acknowledged only as manifests so far (H4).
+    pub completed: BTreeSet<BundleRef>,
     pub barred_until_ms: u64,
     /// Whether its member may have failed while it was sending its last bundle to everyone (L8).
     pub is_quiet: bool,
@@ -38,10 +42,12 @@ pub struct PooledLane {
 
 impl PooledLane {
     /// The bundle of this name, if it is known to be from the lane's own member.
-    pub fn get(&self, name: &BundleRef) -> Option<&Arc<Bundle>> {
-        self.held(name)
-            .map(|it| &it.bundle)
-            .or_else(|| self.availability.tally(name)?.fetched.as_ref())
+    pub fn get(&self, name: &BundleRef) -> Option<&Received> {
+        let held = self.held(name).map(|it| &it.bundle);
+        if held.is_some_and(|it| it.whole().is_some()) {
+            return held;
+        }
+        self.availability.tally(name).and_then(|it| it.fetched.as_ref()).or(held)
     }
 
     /// The same, if it has come over that member's own link.
@@ -49,9 +55,30 @@ impl PooledLane {
         self.acknowledged.get(name).or_else(|| self.waiting.get(name))
     }
 
-    /// Whether the lane's own member has sent a bundle at this cursor that is still here.
-    pub fn has_received(&self, cursor: Cursor) -> bool {
-        self.acknowledged.at(cursor).or_else(|| self.waiting.at(cursor)).is_some()
+    /// Whether the lane's own member has sent a bundle at this cursor that is still here, in a form
+    /// that this member has acknowledged or may.
+    pub fn has_received(&self, cursor: Cursor, takes_manifests: bool) -> bool {
+        let is_usable = |it: &Held| takes_manifests || it.bundle.whole().is_some();
+        self.acknowledged.at(cursor).is_some() || self.waiting.at(cursor).is_some_and(is_usable)
+    }
+
+    /// Adds a bundle's payloads to its manifest, if that is here.
+    pub fn complete(&mut self, bundle: &Received) {
+        self.waiting.complete(bundle);
+        if self.acknowledged.complete(bundle) {
+            self.completed.insert(*bundle.name());
+        }
+    }
+
+    /// Whole acknowledgements (H4): whether `me` has acknowledged whole all the uncommitted bundles of an
+    /// incarnation before `cursor`. A bundle that is due then never follows one that nobody holds.
+    pub fn is_whole_before(&self, me: MemberId, cursor: Cursor, committed: Cursor) -> bool {
+        let Some(sequence) = cursor.sequence.checked_sub(1) else { return true };
+        let before = Cursor { sequence, ..cursor };
+        let held = self.acknowledged.at(before).map(|it| it.bundle.name());
+        let names = held.into_iter().chain(self.availability.available_at(before));
+        let mut tallies = names.filter_map(|name| self.availability.tally(name));
+        cursor <= committed || tallies.any(|it: &Tally| it.whole.contains(me))
     }
 
     /// The cursor after that of the newest bundle that has come. Bundles come in order, so one before
@@ -68,10 +95,10 @@ impl PooledLane {
         self.availability.first_from(self.awaited_cursor())?.acknowledged_ms
     }
 
-    /// The acknowledged bundles from `cursor` on, and when each arrived.
+    /// The whole acknowledged bundles from `cursor` on, and when each arrived.
     pub fn acknowledged_from(&self, cursor: Cursor) -> impl Iterator<Item = (&Arc<Bundle>, u64)> {
         let held = self.acknowledged.iter().skip_while(move |it| it.bundle.name().cursor < cursor);
-        held.map(|it| (&it.bundle, it.arrived_ms))
+        held.filter_map(|it| Some((it.bundle.whole()?, it.arrived_ms)))
     }
 
     /// When an acknowledged bundle arrived.
@@ -91,7 +118,11 @@ impl PooledLane {
         let is_in_flight = |held: &&Held| {
             held.arrived_ms >= since_ms || self.availability.is_available(held.bundle.name())
         };
-        self.acknowledged.iter().filter(is_in_flight).map(|held| cost(held.bundle.load())).sum()
+        self.acknowledged
+            .iter()
+            .filter(is_in_flight)
+            .map(|held| cost(held.bundle.name().load))
+            .sum()
     }
 
     /// A lane that forged a signature is not acknowledged for a while.
@@ -113,6 +144,7 @@ impl Pool {
             waiting: Queue::default(),
             acknowledged: Queue::default(),
             availability: Availability::new(committee),
+            completed: BTreeSet::new(),
             barred_until_ms: 0,
             is_quiet: false,
             shortage: Shortage::default(),
@@ -129,8 +161,9 @@ impl Pool {
     }
 
     /// Adds an unsequenced bundle that came from its own member.
-    pub fn insert(&mut self, bundle: Arc<Bundle>, now_ms: u64) {
+    pub fn insert(&mut self, bundle: Received, now_ms: u64) {
         let BundleRef { lane, cursor, .. } = *bundle.name();
+        self.lanes[lane.index()].complete(&bundle);
         let PooledLane { waiting, acknowledged, .. } = &mut self.lanes[lane.index()];
         // Its member has restarted, and nobody is waiting for the old incarnation any more.
         waiting.drop_while(|at| at.incarnation != cursor.incarnation);
@@ -149,11 +182,13 @@ impl Pool {
         &mut self,
         lane: MemberId,
         (sequenced, allowance): (Cursor, u64),
+        takes_manifests: bool,
         now_ms: u64,
     ) -> Option<BundleRef> {
         let PooledLane { waiting, acknowledged, barred_until_ms, .. } =
             &mut self.lanes[lane.index()];
-        let name = *waiting.names(..).next()?;
+        let next = &waiting.iter().next()?.bundle;
+        let name = *Some(next.name()).filter(|_| takes_manifests || next.whole().is_some())?;
         let (continues, held) = match name.cursor.sequence.checked_sub(1) {
             None => (true, 0),
             Some(sequence) => {
@@ -179,6 +214,7 @@ impl Pool {
         for (lane, &cursor) in self.lanes.iter_mut().zip(sequenced) {
             lane.waiting.drop_while(|at| at < cursor);
             lane.acknowledged.drop_while(|at| at < cursor);
+            lane.completed.retain(|name| name.cursor >= cursor);
             lane.availability.advance(cursor);
         }
     }

@@ -1,13 +1,14 @@
 //! Some of one lane's unsequenced bundles, as one member holds them.
 
-use std::{collections::BTreeMap, ops::RangeBounds, sync::Arc};
+use std::{collections::BTreeMap, ops::RangeBounds};
 
-use larkspur_chain::{Bundle, BundleRef, Cursor, Load};
+use larkspur_chain::{BundleRef, Cursor, Load};
 
+use super::received::Received;
 use crate::limits::LANE_BUNDLES;
 
 pub struct Held {
-    pub bundle: Arc<Bundle>,
+    pub bundle: Received,
     pub arrived_ms: u64,
 }
 
@@ -55,14 +56,19 @@ impl Queue {
     pub fn insert(&mut self, held: Held) {
         let cursor = held.bundle.name().cursor;
         if self.at(cursor).is_none() {
-            self.load += held.bundle.load();
+            self.load += held.bundle.name().load;
             self.bundles.insert(cursor, held);
         }
     }
 
+    /// Adds the payloads to the manifest of the same bundle, and says whether that was here.
+    pub fn complete(&mut self, bundle: &Received) -> bool {
+        self.bundles.get_mut(&bundle.name().cursor).is_some_and(|it| it.bundle.complete(bundle))
+    }
+
     pub fn pop_oldest(&mut self) -> Option<Held> {
         let (_, held) = self.bundles.pop_first()?;
-        self.load -= held.bundle.load();
+        self.load -= held.bundle.name().load;
         Some(held)
     }
 

@@ -54,6 +54,12 @@ struct Peer {
     route_trips_ms: [u64; ROUTE_TRIPS],
 }
 
+impl Peer {
+    fn queue_ms(&self, now_ms: u64) -> u64 {
+        self.reported.queue_ms(now_ms).max(self.on_the_way.queue_ms(now_ms))
+    }
+}
+
 pub struct Queueing {
     quorum: usize,
     peers: Vec<Peer>,
@@ -91,12 +97,15 @@ impl Queueing {
     /// The queue that a quorum of the `working` members stay within. It is 0 if they are too few,
     /// as nothing is certified then anyway.
     pub fn of_quorum_ms(&self, working: MemberSet, now_ms: u64) -> u64 {
-        self.within_ms(working, |it| {
-            it.reported.queue_ms(now_ms).max(it.on_the_way.queue_ms(now_ms))
-        })
+        self.within_ms(working, |it| it.queue_ms(now_ms))
     }
 
-    /// The same for their CPUs and disks alone.
+    /// The queue at one member, or on the way to it.
+    pub fn of_member_ms(&self, member: MemberId, now_ms: u64) -> u64 {
+        self.peers[member.index()].queue_ms(now_ms)
+    }
+
+    /// The queue of a quorum's CPUs and disks alone.
     pub fn of_work_ms(&self, working: MemberSet, now_ms: u64) -> u64 {
         self.within_ms(working, |it| it.reported.queue_ms(now_ms))
     }

@@ -6,20 +6,20 @@ use larkspur_chain::{Bundle, BundleRef, Cursor};
 use larkspur_proof::{MemberId, MemberSet};
 use larkspur_safety::{Misbehaviour, Safety};
 
-use super::{Mempool, is_unsequenced, unverified::Arrival};
+use super::{Mempool, is_unsequenced, received::Received, unverified::Arrival};
 use crate::{
     context::Context,
     lag::{is_caught_up, is_far_behind},
 };
 
 impl Mempool {
-    /// Takes a bundle from a peer. It counts for nothing until [`Self::verify`].
+    /// Takes a bundle, or its manifest, from a peer. It counts for nothing until [`Self::verify`].
     pub fn on_bundle(
         &mut self,
         cx: &mut Context,
         safety: &mut Safety,
         from: MemberId,
-        bundle: Arc<Bundle>,
+        bundle: Received,
     ) {
         self.unverified.push(Arrival { from, bundle, at_ms: cx.clock.now_ms });
         if self.unverified.is_full() {
@@ -27,7 +27,7 @@ impl Mempool {
         }
     }
 
-    /// The acknowledged bundles of a member's lane from `cursor` on, and when each arrived.
+    /// The whole acknowledged bundles of a member's lane from `cursor` on, and when each arrived.
     pub fn acknowledged_from(
         &self,
         lane: MemberId,

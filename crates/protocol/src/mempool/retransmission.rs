@@ -7,7 +7,7 @@
 use larkspur_chain::Cursor;
 use larkspur_proof::MemberId;
 
-use super::{lane::OwnLane, pool::PooledLane};
+use super::{dispersal::Dispersal, lane::OwnLane, pool::PooledLane};
 use crate::{Recipient, context::Context, message::NonVoting};
 
 #[derive(Clone, Copy, Default)]
@@ -52,7 +52,7 @@ impl Retransmission {
     pub fn on_lost(
         &mut self,
         cx: &mut Context,
-        lane: &OwnLane,
+        (lane, dispersal): (&OwnLane, &Dispersal),
         from: MemberId,
         (attempt, cursors): (u64, &[Cursor]),
     ) {
@@ -61,7 +61,7 @@ impl Retransmission {
         peer.attempt += 1;
         for bundle in lane.sent().take_while(|bundle| bundle.name().cursor <= last) {
             if cursors.binary_search(&bundle.name().cursor).is_ok() {
-                cx.serve(from, bundle.load().bytes, NonVoting::Bundle(bundle.clone()));
+                cx.serve(from, bundle.load().bytes, dispersal.copy_for(from, bundle));
             }
         }
     }

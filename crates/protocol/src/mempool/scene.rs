@@ -8,6 +8,7 @@ use larkspur_proof::{MemberId, MemberSet, Signature, fixtures::Fixture};
 use super::{
     availability::{Availability, Word},
     pool::Pool,
+    received::Received,
     selection::Selector,
     stockpiles::Budgets,
 };
@@ -49,12 +50,12 @@ impl Scene {
         let transactions = vec![self.fixture.transaction(0, 0); count];
         let cursor = Cursor { incarnation, sequence };
         let bundle = Arc::new(Bundle::new(lane, cursor, &transactions, |_| Signature([0; 64])));
-        self.pool.insert(bundle.clone(), 0);
+        self.pool.insert(Received::Whole(bundle.clone()), 0);
         *bundle.name()
     }
 
     pub fn acknowledge(&mut self, allowance: u64) -> Vec<BundleRef> {
-        iter::from_fn(|| self.pool.acknowledge(LANE, (START[0], allowance), 0)).collect()
+        iter::from_fn(|| self.pool.acknowledge(LANE, (START[0], allowance), true, 0)).collect()
     }
 
     pub fn say(&mut self, members: u8, word: Word, name: BundleRef) {

@@ -59,7 +59,7 @@ impl Mempool {
 
     /// Optimistic proposals (L8): this member is serving a bundle to a peer that has asked for it.
     pub fn on_served(&mut self, cx: &Context, to: MemberId, name: &BundleRef) {
-        if self.bundle(name).is_some() && !self.is_available(name) {
+        if self.manifest(name).is_some() && !self.is_available(name) {
             let shortage = &mut self.pool[name.lane].shortage;
             shortage.on_asked(to, cx.committee.max_faulty(), cx.clock.now_ms, cx.tuning.term_ms);
         }
@@ -78,11 +78,18 @@ impl Mempool {
     pub fn due_since_ms(&self, me: MemberId, committed: &ChainState) -> Option<u64> {
         let lanes = (0..).map(MemberId).zip(&self.pool.lanes).zip(&committed.cursors);
         let bundles_ms = lanes.flat_map(|((id, lane), &cursor)| {
-            let tallies = lane.availability.next_tallies(cursor).map(|(_, tally)| tally);
+            let tallies = lane.availability.next_tallies(cursor);
             // All were sent a bundle of its own that it holds, but perhaps not one from before a restart.
             let is_own = move |it: &Tally| id == me && it.acknowledged.contains(me);
             let due_ms = |it: &Tally| Some(it.due_ms?.max(lane.last_turn.reached_ms()));
-            tallies.filter_map(move |it| if is_own(it) { it.acknowledged_ms } else { due_ms(it) })
+            // Until all have been sent its payloads, the leader may not see the same quorum (H5).
+            let own_ms = move |name: &BundleRef, it: &Tally| {
+                let spread_ms = it.acknowledged_ms.zip(self.dispersal.whole_since_ms(name.cursor));
+                spread_ms.map(|(a, b)| a.max(b)).into_iter().chain(it.due_ms).min()
+            };
+            tallies.filter_map(
+                move |(name, it)| if is_own(it) { own_ms(name, it) } else { due_ms(it) },
+            )
         });
         bundles_ms.chain(self.round_due_since_ms(committed)).min()
     }
@@ -146,12 +153,19 @@ impl PooledLane {
                     |name: &&_| self.arrived_ms(name) >= Some(now_ms.saturating_sub(OPTIMISTIC_MS));
                 held.filter(|name| cursor.admits(name.cursor) && self.barred_until_ms <= now_ms)
                     .filter(is_new)
+                    .filter(|name| self.can_be_served(name))
             };
             self.availability.next(cursor).or_else(optimistic)
         };
         iter::successors(next(from), move |name| {
             next(name.cursor.next()).filter(|_| name.cursor.next() > name.cursor)
         })
+    }
+
+    /// Whether voters can get a bundle's payloads from this member, or from some honest one (H4).
+    fn can_be_served(&self, name: &BundleRef) -> bool {
+        self.get(name).is_some_and(|it| it.whole().is_some())
+            || self.availability.has_honest_holder(name)
     }
 
     /// How much of the bundles from `from` to `to` a leader may have to serve.

@@ -6,8 +6,8 @@ use larkspur_chain::{BareEntries, Cursor, Exclusion};
 use larkspur_proof::Transaction;
 use larkspur_safety::Safety;
 
-use super::{Mempool, lane::OwnLane, unverified::Arrival};
-use crate::{Reason, admission::cost, context::Context, lag::is_voting, message::NonVoting};
+use super::{Mempool, lane::OwnLane, received::Received, unverified::Arrival};
+use crate::{Reason, admission::cost, context::Context, lag::is_voting};
 
 impl Mempool {
     /// Takes clients' transactions into this member's lane, and refuses those that it cannot.
@@ -27,7 +27,7 @@ impl Mempool {
     /// Sends what is waiting as a bundle: at once after a pause, and otherwise no more often than
     /// the tuning says, if possible together with another broadcast.
     pub fn seal(&mut self, cx: &mut Context, safety: &mut Safety) {
-        self.withholding.release(cx, &self.lane);
+        self.withholding.release(cx, &self.lane, &self.dispersal);
         // A leader could leave a nonce out for its whole term, but not a bundle (R3, R12).
         if safety.awaits_fresh_block() {
             self.probe(cx, safety);
@@ -74,8 +74,9 @@ impl Mempool {
         if is_full {
             self.window.on_full_bundle(cost(bundle.load()));
         }
-        let to = self.withholding.recipients(bundle.name().cursor, cx.clock.now_ms);
-        cx.outbox.send(to, NonVoting::Bundle(bundle.clone()));
+        let left_out = self.withholding.leave_out(bundle.name().cursor, cx.clock.now_ms);
+        self.dispersal.send(cx, &bundle, self.holders.manifest_takers(cx.me), left_out);
+        let bundle = Received::Whole(bundle);
         self.hold(cx, safety, Arrival { from: cx.me, bundle, at_ms: cx.clock.now_ms });
     }
 }

@@ -46,7 +46,7 @@ fn a_lane_takes_a_bundle_only_if_it_is_named_by_its_manifest() {
     let old: Bundle = larkspur_proof::codec::Codec::from_bytes(without_version).unwrap();
     let are_taken = [new, old].map(Arc::new).map(|bundle| {
         let Member { cx, safety, mempool, .. } = &mut Member::leader_of(1);
-        mempool.on_bundle(cx, safety, peer.cx.me, bundle.clone());
+        mempool.on_bundle(cx, safety, peer.cx.me, Received::Whole(bundle.clone()));
         mempool.verify(cx, safety);
         mempool.bundle(bundle.name()).is_some()
     });
@@ -322,7 +322,9 @@ fn a_member_that_the_quorum_needs_does_not_wait_for_a_bundle_that_was_passed_ove
     member.set_time(100);
     let Member { cx, safety, mempool, .. } = &mut member;
     mempool.review_window(cx, safety, 0, 0);
-    mempool.pool.insert(Arc::new(sender.safety.sign_bundle(cursor.next(), &[])), 100);
+    mempool
+        .pool
+        .insert(Received::Whole(Arc::new(sender.safety.sign_bundle(cursor.next(), &[]))), 100);
     let others = Vec::from_iter(peers.iter().copied().filter(|&it| it != sender.cx.me));
     let waits_ms = [others[0], others[1]].map(|unable| {
         cx.peers.set_able(unable, false, 100);
@@ -341,7 +343,7 @@ fn known_issue_a_lane_full_of_copies_is_written_to_every_members_disk() {
     let Member { cx, safety, mempool, .. } = &mut leader;
     for sequence in 0..4 {
         let bundle = attacker.safety.sign_bundle(Cursor { incarnation: 1, sequence }, &copies);
-        mempool.on_bundle(cx, safety, attacker.cx.me, Arc::new(bundle));
+        mempool.on_bundle(cx, safety, attacker.cx.me, Received::Whole(Arc::new(bundle)));
     }
     mempool.verify(cx, safety);
     mempool.acknowledge(cx, safety, 200);
@@ -367,7 +369,7 @@ fn receive(member: &mut Member, (view, sequence): (u64, u64), is_well_signed: bo
     *bytes.last_mut().unwrap() ^= u8::from(!is_well_signed);
     let bundle = Arc::new(Bundle::from_bytes(bytes).unwrap());
     let (Member { cx, safety, mempool, .. }, name) = (member, *bundle.name());
-    mempool.on_bundle(cx, safety, name.lane, bundle);
+    mempool.on_bundle(cx, safety, name.lane, Received::Whole(bundle));
     name
 }
 
@@ -415,7 +417,7 @@ fn at_most_128_bundles_wait_to_be_verified() {
     let bundle = Arc::new(sender.safety.sign_bundle(Cursor { incarnation: 1, sequence: 0 }, &[]));
     let Member { cx, safety, mempool, .. } = &mut member;
     for count in 1..=128 {
-        mempool.on_bundle(cx, safety, sender.cx.me, bundle.clone());
+        mempool.on_bundle(cx, safety, sender.cx.me, Received::Whole(bundle.clone()));
         assert_eq!(mempool.has_unverified(), count < 128);
     }
 }

@@ -1,11 +1,11 @@
 //! Bundles that wait for their members' signatures to be verified in one batch (Q3), which is
 //! several times cheaper than one by one. Until then a bundle is neither held nor acknowledged.
 
-use std::sync::Arc;
-
-use larkspur_chain::{Bundle, Load};
+use larkspur_chain::Load;
 use larkspur_proof::{MemberId, MemberSet};
 use larkspur_safety::Authenticator;
+
+use super::received::Received;
 
 /// At either bound they are verified at once. A larger batch would be hardly any cheaper, and with
 /// more bytes the leader could run out of optimism before they are acknowledged (L8).
@@ -14,7 +14,7 @@ const MOST_BYTES: usize = Load::BASE_BLOCK.bytes / 4;
 
 pub struct Arrival {
     pub from: MemberId,
-    pub bundle: Arc<Bundle>,
+    pub bundle: Received,
     pub at_ms: u64,
 }
 
@@ -27,7 +27,7 @@ pub struct Unverified {
 
 impl Unverified {
     pub fn push(&mut self, arrival: Arrival) {
-        self.bytes += arrival.bundle.load().bytes;
+        self.bytes += arrival.bundle.name().load.bytes;
         self.arrivals.push(arrival);
     }
 
@@ -44,9 +44,11 @@ impl Unverified {
     /// verified singly, but for the rest of its sender's, who can do that only once in each ban (F5).
     pub fn verify(&mut self, authenticator: &mut Authenticator) -> (Vec<Arrival>, MemberSet) {
         let (mut arrivals, mut forgers) = (std::mem::take(self).arrivals, MemberSet::default());
-        if !authenticator.all_signed(arrivals.iter().map(|it| it.bundle.authorship())) {
+        if !authenticator.all_signed(arrivals.iter().map(|it| it.bundle.manifest().authorship())) {
             arrivals.retain(|Arrival { from, bundle, .. }| {
-                if !forgers.contains(*from) && !authenticator.all_signed([bundle.authorship()]) {
+                if !forgers.contains(*from)
+                    && !authenticator.all_signed([bundle.manifest().authorship()])
+                {
                     forgers.insert(*from);
                 }
                 !forgers.contains(*from)

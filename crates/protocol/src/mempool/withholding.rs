@@ -9,7 +9,7 @@ use larkspur_chain::Cursor;
 use larkspur_proof::{MemberId, MemberSet};
 use larkspur_safety::Safety;
 
-use super::lane::OwnLane;
+use super::{dispersal::Dispersal, lane::OwnLane};
 use crate::{
     Recipient,
     clock::Repeat,
@@ -93,24 +93,29 @@ impl Withholding {
         self.peers[peer.index()].withheld_from.is_some()
     }
 
+    /// All such peers.
+    pub fn withheld(&self) -> MemberSet {
+        (0..self.peers.len() as u8).map(MemberId).filter(|&peer| self.applies_to(peer)).collect()
+    }
+
     /// A new link begins with the whole lane.
     pub fn forget(&mut self, peer: MemberId) {
         self.peers[peer.index()] = Peer::default();
     }
 
     /// Sends each peer that is no longer behind what it has missed of the lane.
-    pub fn release(&mut self, cx: &mut Context, lane: &OwnLane) {
+    pub fn release(&mut self, cx: &mut Context, lane: &OwnLane, dispersal: &Dispersal) {
         for (id, peer) in (0..).map(MemberId).zip(&mut self.peers) {
             let is_over = |_: &mut Cursor| cx.clock.passed(peer.behind_until_ms, 0);
             let Some(first) = peer.withheld_from.take_if(is_over) else { continue };
             for bundle in lane.sent().filter(|bundle| bundle.name().cursor >= first) {
-                cx.outbox.send(Recipient::One(id), NonVoting::Bundle(bundle.clone()));
+                cx.outbox.send(Recipient::One(id), dispersal.copy_for(id, bundle));
             }
         }
     }
 
-    /// Who gets the lane's new bundle at `cursor`.
-    pub fn recipients(&mut self, cursor: Cursor, now_ms: u64) -> Recipient {
+    /// Who does not get the lane's new bundle at `cursor`.
+    pub fn leave_out(&mut self, cursor: Cursor, now_ms: u64) -> MemberSet {
         let mut behind = MemberSet::default();
         for (id, peer) in (0..).map(MemberId).zip(&mut self.peers) {
             if now_ms < peer.behind_until_ms {
@@ -118,6 +123,6 @@ impl Withholding {
                 behind.insert(id);
             }
         }
-        Recipient::AllBut(behind)
+        behind
     }
 }

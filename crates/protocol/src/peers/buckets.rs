@@ -85,7 +85,11 @@ impl Buckets {
     pub fn on_message(&mut self, from: MemberId, message: &Message) {
         let bytes = match message {
             Message::Bundle(bundle) | Message::FetchedBundle(_, bundle) => bundle.load().bytes,
-            Message::Acknowledgements(it) => size_of_val(&*it.held) + size_of_val(&*it.overdue),
+            // It is held as its bundle would be, and refunded alike.
+            Message::Manifest(manifest) => manifest.name().load.bytes,
+            Message::Acknowledgements(it) => {
+                [&it.held, &it.manifests, &it.overdue].map(|it| size_of_val(&it[..])).iter().sum()
+            }
             Message::Vote(_) | Message::Share(..) | Message::EarlyShare(..) => 0,
             Message::Batch(batch) => batch_bytes(batch),
             _ => message.to_bytes().len(),

@@ -123,8 +123,13 @@ impl Peers {
 
     /// The shortest round trip over the present link, or 0 if none has been measured.
     pub fn least_trip_ms(&self, member: MemberId) -> u64 {
+        self.measured_trip_ms(member).unwrap_or(0)
+    }
+
+    /// The same, or `None`.
+    pub fn measured_trip_ms(&self, member: MemberId) -> Option<u64> {
         let peer = &self.peers[member.index()];
-        peer.round_trip_ms.map_or(0, |_| peer.least_trip_ms)
+        peer.round_trip_ms.map(|_| peer.least_trip_ms)
     }
 
     /// The least of its last three round trips, so that one stall does not show. `None` without a link.

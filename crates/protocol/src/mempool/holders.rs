@@ -1,0 +1,183 @@
+//! Fewer copies: which members get the payloads of this member's lane (H2), and how that duty moves (H3).
+//!
+//! Each member chooses for its own lane, and nobody has to agree. A bad choice costs time, never safety:
+//! a vote needs claims that the payloads are stored (V11), whoever was appointed.
+
+mod claims;
+mod ring;
+
+use larkspur_proof::{Committee, MemberId, MemberSet};
+use rand_chacha::rand_core::Rng;
+
+pub use self::claims::Claims;
+use self::ring::{own_site, ring_from};
+use crate::{Appointment, Recipient, clock::Repeat, context::Context, message::NonVoting};
+
+/// A vote waits for the slowest of `COPIES` holders of every lane. With this many to spare, that is about
+/// as long as it takes to hear from a quorum.
+const SPARE_HOLDERS: usize = 2;
+/// How long a member that was too slow, or failed as a holder, is chosen last.
+const PASSED_OVER_MS: u64 = 60_000;
+/// A holder is replaced by a member whose queue (L6) is this much shorter.
+const SLOWER_MS: u64 = 20;
+/// The mean time between such moves. It is random, or all lanes would leave a member at once.
+const MOVE_MS: u64 = 1_000;
+/// An appointment is repeated this often, as a peer that throttles this member reads none.
+const REPEAT_MS: u64 = 1_000;
+
+/// What this member knows of another, or of itself.
+#[derive(Clone, Default)]
+struct Member {
+    /// Its last word. That outlasts its link, as its bundles do.
+    appointment: Option<Appointment>,
+    refuses_manifests: bool,
+    slow_until_ms: u64,
+    failed_until_ms: u64,
+}
+
+pub struct Holders {
+    members: Vec<Member>,
+    everyone: MemberSet,
+    /// From this member on. It is empty when a site has changed.
+    ring: Vec<MemberId>,
+    next_move_ms: u64,
+    repeats: Repeat,
+}
+
+impl Holders {
+    pub fn new(committee: &Committee) -> Self {
+        Self {
+            members: vec![Member::default(); committee.size()],
+            everyone: committee.ids().collect(),
+            ring: Vec::new(),
+            next_move_ms: 0,
+            repeats: Repeat::default(),
+        }
+    }
+
+    /// The holders that a lane's member last named, in its order. With `None`, everyone holds the lane.
+    pub fn appointed(&self, lane: MemberId) -> Option<&[MemberId]> {
+        let appointment = self.members[lane.index()].appointment.as_ref()?;
+        Some(&appointment.holders[..]).filter(|it| !it.is_empty())
+    }
+
+    pub fn of(&self, lane: MemberId) -> MemberSet {
+        self.appointed(lane).map_or(self.everyone, |it| it.iter().copied().collect())
+    }
+
+    /// The members that get only the manifests of this member's lane.
+    pub fn manifest_takers(&self, me: MemberId) -> MemberSet {
+        let others = self.everyone.difference(self.of(me));
+        others.iter().filter(|it| !self.members[it.index()].refuses_manifests).collect()
+    }
+
+    /// Whether an honest member could have sent it: it names members, each once, and itself first.
+    pub fn is_well_formed(
+        &self,
+        from: MemberId,
+        Appointment { holders, .. }: &Appointment,
+    ) -> bool {
+        let mut named = MemberSet::default();
+        holders.first().is_none_or(|&first| first == from)
+            && holders.iter().all(|&it| it.index() < self.members.len() && named.insert(it))
+    }
+
+    pub fn on_appointment(&mut self, from: MemberId, appointment: Appointment) {
+        let member = &mut self.members[from.index()];
+        if member.appointment.as_ref().map(|it| it.site) != Some(appointment.site) {
+            self.ring.clear();
+        }
+        member.refuses_manifests = !appointment.takes_manifests;
+        member.appointment = Some(appointment);
+    }
+
+    /// A peer that has yet to speak over a new link is taken to see the same load as this member.
+    pub fn on_link_up(&mut self, cx: &mut Context, peer: MemberId) {
+        self.members[peer.index()].refuses_manifests = false;
+        if let Some(own) = self.members[cx.me.index()].appointment.clone() {
+            cx.outbox.send(Recipient::One(peer), NonVoting::Holders(own));
+        }
+    }
+
+    /// These members were appointed, and have not done what a holder must.
+    pub fn on_failed(&mut self, members: MemberSet, now_ms: u64) {
+        for member in members.iter() {
+            self.members[member.index()].failed_until_ms = now_ms + PASSED_OVER_MS;
+        }
+    }
+
+    /// Appoints the lane's holders, which are everyone if it `needs_all`, and announces any change.
+    pub fn appoint(
+        &mut self,
+        cx: &mut Context,
+        needs_all: bool,
+        queue_ms: impl Fn(MemberId) -> u64,
+    ) {
+        let takes_manifests = cx.takes_manifests();
+        let holders = match takes_manifests && !needs_all {
+            true => self.choose(cx, queue_ms),
+            false => Vec::new(),
+        };
+        let own = Appointment { holders, site: own_site(cx), takes_manifests };
+        let has_changed = self.members[cx.me.index()].appointment.as_ref() != Some(&own);
+        if self.repeats.due(&cx.clock, REPEAT_MS) || has_changed {
+            self.on_appointment(cx.me, own.clone());
+            cx.outbox.send(Recipient::All, NonVoting::Holders(own));
+        }
+    }
+
+    fn choose(&mut self, cx: &mut Context, queue_ms: impl Fn(MemberId) -> u64) -> Vec<MemberId> {
+        let mut row = self.row(cx);
+        let others = holder_count(&cx.committee, row.len() + 1).saturating_sub(1).min(row.len());
+        if cx.clock.now_ms >= self.next_move_ms {
+            self.next_move_ms = cx.clock.now_ms + MOVE_MS / 2 + cx.rng.next_u64() % MOVE_MS;
+            self.replace_slowest(row.split_at(others), queue_ms, cx.clock.now_ms);
+            row = self.row(cx);
+        }
+        [cx.me].into_iter().chain(row).take(1 + others).collect()
+    }
+
+    /// The working peers, in the order in which they are appointed: that of the ring, except that those
+    /// that were lately passed over come last, and the latest of them last of all.
+    fn row(&mut self, cx: &Context) -> Vec<MemberId> {
+        if self.ring.is_empty() {
+            let members = cx.committee.ids().zip(&self.members);
+            let sites = members.map(|(id, it)| it.appointment.as_ref().map_or(id, |it| it.site));
+            self.ring = ring_from(cx.me, &Vec::from_iter(sites));
+        }
+        let is_working = |&peer: &MemberId| cx.is_working(peer) && !cx.peers.frozen.contains(peer);
+        let mut row = Vec::from_iter(self.ring[1..].iter().copied().filter(is_working));
+        row.sort_by_key(|peer| {
+            let Member { failed_until_ms, slow_until_ms, .. } = self.members[peer.index()];
+            [failed_until_ms, slow_until_ms].map(|ms| ms.saturating_sub(cx.clock.now_ms))
+        });
+        row
+    }
+
+    /// Moving (H3): passes over the slowest holder, if one of the `rest` of the row is faster, and over
+    /// all that come before that one.
+    fn replace_slowest(
+        &mut self,
+        (holders, rest): (&[MemberId], &[MemberId]),
+        queue_ms: impl Fn(MemberId) -> u64,
+        now_ms: u64,
+    ) {
+        let Some(slowest) = holders.iter().max_by_key(|&&it| queue_ms(it)) else { return };
+        let is_faster = |&peer: &MemberId| {
+            self.members[peer.index()].failed_until_ms <= now_ms
+                && queue_ms(peer).saturating_add(SLOWER_MS) <= queue_ms(*slowest)
+        };
+        if let Some(at) = rest.iter().position(is_faster) {
+            for peer in rest[..at].iter().chain([slowest]) {
+                self.members[peer.index()].slow_until_ms = now_ms + PASSED_OVER_MS;
+            }
+        }
+    }
+}
+
+/// Appointing (H2): holders are to the working members as `COPIES` is to a quorum.
+fn holder_count(committee: &Committee, working: usize) -> usize {
+    let (copies, quorum) = (committee.copies(), committee.quorum());
+    let spare_members = working.saturating_sub(quorum);
+    copies + ((copies * spare_members + quorum / 2) / quorum).max(spare_members.min(SPARE_HOLDERS))
+}
