@@ -1,14 +1,17 @@
 //! Puts a batch together once sequencing has decided which transactions get slots: its header's hashes
 //! from the manifests, and later its entries from the bundles.
 
-use std::ops::Range;
+use std::{ops::Range, sync::Arc};
 
 use larkspur_proof::{
     BarePart, Digest, Entries, Part, Selection, SharedSlots, Transaction, TxId,
     merkle::{self, Tree},
 };
 
-use crate::{BareEntries, BlockId, Contents, Source, bundle_version::Version, hashing::hash_all};
+use crate::{
+    BareEntries, BlockId, Contents, PartialEntries, Source, bundle_version::Version,
+    hashing::hash_all, manifest::Item,
+};
 
 /// Which of a block's transactions have slots.
 #[derive(Clone, Copy)]
@@ -80,23 +83,45 @@ impl<'a> Assembly<'a> {
         bare.with_payloads(vec![copies], entries.parts().unwrap_or_default().to_vec())
     }
 
-    /// Where those transactions are in the block's body. The forced ones end its first part.
+    /// The slots with those transactions that are here.
+    pub fn partial_entries(self, bare: &Arc<BareEntries>) -> PartialEntries {
+        let mut entries = PartialEntries::new(bare.clone(), self.contents.forced().to_vec());
+        let parts = self.by_bundle().enumerate().filter(|(_, has_slot)| has_slot.contains(&true));
+        for (number, (place, _)) in parts.enumerate() {
+            self.contents.bundle(place).inspect(|bundle| entries.fill_derived(number, bundle));
+        }
+        entries
+    }
+
+    /// Where the transactions that are here are in the block's first body. The forced ones end its head.
     pub fn source(self, block: BlockId) -> Source {
-        let mut at = self.contents.body(block).parts[0].len();
+        let parts = self.contents.body(block).parts;
+        let mut at = parts[0].len();
         let forced = at - self.contents.forced().iter().map(|it| it.bytes().len()).sum::<usize>();
         let mut ranges = Vec::from_iter((forced < at).then_some(forced..at));
-        for (bundle, has_slot) in self.contents.bundles().zip(self.by_bundle()) {
-            let (mut items, mut bytes) = (bundle.manifest().items(), 0..at + bundle.head_bytes());
-            for alike in has_slot.chunk_by(bool::eq) {
-                let run = items.split_off(..alike.len()).expect("each flag has a transaction");
-                bytes =
-                    bytes.end..bytes.end + run.iter().map(|it| it.bytes as usize).sum::<usize>();
-                ranges.extend(alike[0].then(|| bytes.clone()));
+        for (place, has_slot) in self.by_bundle().enumerate() {
+            if let Some(bundle) = self.contents.bundle(place) {
+                let (items, start) = (bundle.manifest().items(), at + bundle.head_bytes());
+                ranges.extend(kept_bytes(items, has_slot, start));
             }
-            at += bundle.bytes().len();
+            at += parts[1 + place].len();
         }
         Source::Body(block.digest, ranges)
     }
+}
+
+/// The bytes of each run of a bundle's transactions that have slots, if its first begins at `start`.
+fn kept_bytes(
+    mut items: &[Item],
+    has_slot: &[bool],
+    start: usize,
+) -> impl Iterator<Item = Range<usize>> {
+    let mut bytes = 0..start;
+    has_slot.chunk_by(bool::eq).filter_map(move |alike| {
+        let run = items.split_off(..alike.len()).expect("each flag has a transaction");
+        bytes = bytes.end..bytes.end + run.iter().map(|it| it.bytes as usize).sum::<usize>();
+        alike[0].then(|| bytes.clone())
+    })
 }
 
 /// The indexes of each run of transactions that have slots.

@@ -2,10 +2,9 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
-use larkspur_proof::{Error, FinalRound, Inbox, MemberSet, Transaction, codec::Codec};
+use larkspur_proof::{Inbox, MemberSet, Transaction};
 
-use crate::{Block, BlockId, Body, Bundle, Manifest};
+use crate::{Block, Bundle, Manifest};
 
 /// How much of one bundle has arrived.
 #[derive(Clone, Debug)]
@@ -163,64 +162,15 @@ impl Contents {
         self.missing_payloads == 0 && !self.lacks_inbox()
     }
 
-    /// A whole block as it goes to disk: its bundles last, each a part of its own.
-    pub fn body(&self, id: BlockId) -> Body {
-        let mut head = self.block.to_bytes();
-        self.inbox.write(&mut head);
-        let bundles = self.bundles().map(|bundle| bundle.bytes().clone());
-        let parts = [Bytes::from(head)].into_iter().chain(bundles).collect();
-        Body { height: id.height, key: id.digest, parts }
-    }
-
-    /// The signed round that a body absorbs, if [`Self::body`] has just made it.
-    pub fn round_of(body: &Body) -> Option<FinalRound> {
-        let head = &mut body.parts.first()?.clone();
-        Block::read(head).ok()?;
-        // An inbox begins with its round.
-        Codec::read(head).ok()?
-    }
-
-    /// The reverse of [`Self::body`].
-    pub fn from_body(body: &Body) -> Result<Self, Error> {
-        const WRONG: Error = Error::Malformed("a body does not match its block");
-        let mut input = Bytes::from(body.parts.concat());
-        let mut contents = Self::new(Codec::read(&mut input)?).ok_or(WRONG)?;
-        contents.inbox = Codec::read(&mut input)?;
-        for place in 0..contents.places.len() {
-            contents.fill(place, &Codec::read(&mut input)?);
+    /// Takes all that another copy of the same block has.
+    pub fn fill_from(&mut self, other: &Self) {
+        for (place, held) in other.places.iter().enumerate() {
+            match held {
+                Place::Empty => {}
+                Place::Manifest(manifest) => _ = self.fill_manifest(place, manifest),
+                Place::Whole(bundle) => _ = self.fill(place, bundle),
+            }
         }
-        let matches = contents.is_whole() && contents.block.id().digest == body.key;
-        if matches { Ok(contents) } else { Err(WRONG) }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use larkspur_proof::{Digest, Round, fixtures::Fixture};
-
-    use super::*;
-    use crate::ChainState;
-
-    #[test]
-    fn a_body_gives_up_the_signed_round_that_its_block_absorbs() {
-        let fixture = Fixture::new(4);
-        let inbox = fixture.log().round(Round(1), 1, Digest::ZERO, vec![fixture.transaction(0, 9)]);
-        let genesis = ChainState::genesis(&fixture.committee).ballot;
-        for round in [None, Some(inbox.round.clone())] {
-            let block = Block {
-                view: genesis.view_after(),
-                parent: genesis.block,
-                views_ended: genesis.views_ended,
-                log_time_ms: 1,
-                round: round.clone().map(|round| round.header),
-                bundles: Vec::new(),
-                recovery_nonces: Default::default(),
-                tc: None,
-                plan: None,
-            };
-            let (id, mut contents) = (block.id(), Contents::new(Arc::new(block)).unwrap());
-            contents.fill_inbox(&Arc::new(inbox.clone()));
-            assert_eq!(Contents::round_of(&contents.body(id)), round);
-        }
+        other.inbox.iter().for_each(|inbox| self.fill_inbox(inbox));
     }
 }

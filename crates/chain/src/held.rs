@@ -1,11 +1,11 @@
-//! A certified batch as one member has it.
+//! A batch as one member has it.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
-use larkspur_proof::{Batch, CertifiedHeader, Header, Transaction, TxId, merkle::Tree};
+use larkspur_proof::{Batch, CertifiedHeader, Entries, Header, Transaction, TxId, merkle::Tree};
 
-use crate::PartialBatch;
+use crate::{PartialBatch, PartialEntries, Record, Source, UncertifiedBatch};
 
 /// A certified batch, whole or with bare parts (S8). Either kind has all that it takes to extend a log,
 /// and to prove a position. Clones share their data.
@@ -34,6 +34,14 @@ impl HeldBatch {
     /// The batch, if it is whole.
     pub fn whole(&self) -> Option<&Batch> {
         if let Self::Whole(batch) = self { Some(batch) } else { None }
+    }
+
+    /// The batch without its certificate.
+    pub fn uncertified(&self) -> UncertifiedBatch<HeldEntries> {
+        match self {
+            Self::Whole(batch) => UncertifiedBatch::of(batch).into(),
+            Self::Partial(batch) => batch.uncertified().into(),
+        }
     }
 
     /// The header and its final certificate.
@@ -75,12 +83,10 @@ impl HeldBatch {
 
     /// The ids of the slots that are not void, each with its number.
     pub fn live_ids(&self) -> impl Iterator<Item = (u32, &TxId)> {
-        let (whole, partial) = match self {
-            Self::Whole(batch) => (Some(batch.entries.live()), None),
-            Self::Partial(batch) => (None, Some(batch.entries().live())),
-        };
-        let whole = whole.into_iter().flatten().map(|(entry, tx)| (entry, tx.id()));
-        whole.chain(partial.into_iter().flatten())
+        match self {
+            Self::Whole(batch) => live_ids(Some(&batch.entries), None),
+            Self::Partial(batch) => live_ids(None, Some(&batch.slots)),
+        }
     }
 
     /// The latest expiry of any transaction, or 0 if there is none.
@@ -96,6 +102,84 @@ impl HeldBatch {
         match self {
             Self::Whole(batch) => batch.data_bytes(),
             Self::Partial(batch) => batch.data_bytes(),
+        }
+    }
+}
+
+/// The slots of a batch that may have no certificate yet, whole or with bare parts.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum HeldEntries {
+    /// It has every transaction.
+    Whole(Arc<Entries>),
+    /// It has only the ids of some.
+    Partial(Arc<PartialEntries>),
+}
+
+impl HeldEntries {
+    /// The slots, if they are whole.
+    pub fn whole(&self) -> Option<&Arc<Entries>> {
+        if let Self::Whole(entries) = self { Some(entries) } else { None }
+    }
+
+    /// The ids of the slots that are not void, each with its number.
+    pub fn live_ids(&self) -> impl Iterator<Item = (u32, &TxId)> {
+        match self {
+            Self::Whole(entries) => live_ids(Some(entries), None),
+            Self::Partial(entries) => live_ids(None, Some(entries)),
+        }
+    }
+
+    /// The latest expiry of any transaction, or 0 if there is none.
+    pub fn last_expiry_ms(&self) -> u64 {
+        match self {
+            Self::Whole(entries) => entries.last_expiry_ms(),
+            Self::Partial(entries) => entries.bare().last_expiry_ms(),
+        }
+    }
+}
+
+fn live_ids<'a>(
+    whole: Option<&'a Entries>,
+    partial: Option<&'a PartialEntries>,
+) -> impl Iterator<Item = (u32, &'a TxId)> {
+    let whole = whole.into_iter().flat_map(Entries::live).map(|(entry, tx)| (entry, tx.id()));
+    whole.chain(partial.into_iter().flat_map(|it| it.bare().live()))
+}
+
+impl From<UncertifiedBatch> for UncertifiedBatch<HeldEntries> {
+    fn from(batch: UncertifiedBatch) -> Self {
+        batch.with(HeldEntries::Whole(batch.entries.clone()))
+    }
+}
+
+impl From<UncertifiedBatch<PartialEntries>> for UncertifiedBatch<HeldEntries> {
+    fn from(batch: UncertifiedBatch<PartialEntries>) -> Self {
+        batch.with(HeldEntries::Partial(batch.entries.clone()))
+    }
+}
+
+impl UncertifiedBatch<HeldEntries> {
+    /// The batch, if it is whole.
+    pub fn whole(&self) -> Option<UncertifiedBatch> {
+        self.entries.whole().map(|entries| self.with(entries.clone()))
+    }
+
+    /// The batch with its certificate, which must be for its header.
+    pub fn certify(self, certified: Arc<CertifiedHeader>) -> HeldBatch {
+        let checkpoint = self.checkpoint;
+        match Arc::unwrap_or_clone(self.entries) {
+            HeldEntries::Whole(entries) => Batch { certified, checkpoint, entries }.into(),
+            HeldEntries::Partial(slots) => {
+                PartialBatch { certified, checkpoint, slots: Arc::unwrap_or_clone(slots) }.into()
+            }
+        }
+    }
+
+    /// The record that adds it to the log.
+    pub fn record(&self, source: Source) -> Record {
+        match &*self.entries {
+            HeldEntries::Whole(entries) => Record::Batch(self.with(entries.clone()), source),
+            HeldEntries::Partial(it) => Record::PartialBatch(self.with(it.clone()), source),
         }
     }
 }

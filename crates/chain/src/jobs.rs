@@ -6,7 +6,8 @@ use std::sync::Arc;
 use larkspur_proof::{Committee, Header, MemberSet};
 
 use crate::{
-    ChainState, Contents, Derived, Halt, IdIndex, IndexFailure, Source, UncertifiedBatch,
+    ChainState, Contents, Derived, Halt, HeldEntries, IdIndex, IndexFailure, Source,
+    UncertifiedBatch,
     derive::{Derivation, End},
 };
 
@@ -52,18 +53,29 @@ pub struct Indexer {
 /// A batch whose ids the index has. Only a restart takes them back, so it must join the log.
 pub struct Indexed {
     pub(crate) derived: Arc<Derived>,
-    pub(crate) batch: UncertifiedBatch,
+    pub(crate) batch: UncertifiedBatch<HeldEntries>,
     source: Source,
 }
 
+/// The payloads of a block that its batch takes over (S10).
+pub enum Payloads {
+    /// Those of its first body, to which the batch can refer.
+    InFirstBody(Contents),
+    /// Some are in further bodies, so the batch writes them all again.
+    Scattered(Contents),
+}
+
 impl Indexer {
-    /// Records the ids of the next committed batch, whose block's `contents` are whole.
-    pub fn index(&self, derived: Arc<Derived>, contents: &Contents) -> Result<Indexed, Halt> {
+    /// Records the ids of the next committed batch.
+    pub fn index(&self, derived: Arc<Derived>, payloads: &Payloads) -> Result<Indexed, Halt> {
         let UncertifiedBatch { header, entries, .. } = &derived.batch;
         if !self.ids.claim_all(header.first_index, entries)? {
             return Err(IndexFailure("it has an id that it did not have before".into()).into());
         }
-        let (batch, source) = derived.with_payloads(contents);
+        let (batch, source) = match payloads {
+            Payloads::InFirstBody(contents) => derived.with_payloads(contents),
+            Payloads::Scattered(contents) => (derived.with_payloads(contents).0, Source::Inline),
+        };
         Ok(Indexed { derived, batch, source })
     }
 }
@@ -74,8 +86,8 @@ impl Indexed {
         &self.derived
     }
 
-    /// The batch with its transactions, and where those are in the block's body.
-    pub fn into_batch(self) -> (UncertifiedBatch, Source) {
+    /// The batch with the transactions that are here, and where those are on the disk.
+    pub fn into_batch(self) -> (UncertifiedBatch<HeldEntries>, Source) {
         (self.batch, self.source)
     }
 }

@@ -13,16 +13,17 @@
 //! | `slots.rs` | what a certified batch may hold, for followers and the ledger alike | G4, G5 |
 //! | `derive.rs`, `claims.rs` | what a block becomes | S1 to S6 |
 //! | `manifest.rs`, `bundle_version.rs`, `assembly.rs`, `bare.rs` | what sequencing reads of a bundle, and the batch's version | M1, S7 |
-//! | `partial.rs`, `held.rs` | how a batch is proved without some of its payloads | S8, S9 |
+//! | `partial.rs`, `partial_entries.rs`, `held.rs` | how a batch is proved without some of its payloads | S8, S9 |
 //! | `log.rs` | how the log grows, and which certified batches are accepted | S5, C5 |
 //! | `bound.rs` | which batches a member needs | R18 |
 //! | `checkpoint.rs`, `start.rs` | where a member with an empty disk may start | R4 |
-//! | `durable.rs` | what a disk must keep | |
+//! | `durable.rs`, `body.rs` | what a disk must keep | S10 |
 
 mod assembly;
 mod ballot;
 mod bare;
 mod block;
+mod body;
 mod bound;
 mod bundle;
 mod bundle_version;
@@ -43,6 +44,7 @@ mod log;
 mod manifest;
 mod openings;
 mod partial;
+mod partial_entries;
 pub mod rules;
 pub mod slots;
 mod start;
@@ -63,8 +65,8 @@ pub use durable::{
 };
 pub use halt::Halt;
 pub use header_chain::{Discontinuity, HeaderChain};
-pub use held::HeldBatch;
-pub use jobs::{Deriver, Indexed, Indexer};
+pub use held::{HeldBatch, HeldEntries};
+pub use jobs::{Deriver, Indexed, Indexer, Payloads};
 pub use kept::Kept;
 pub use larkspur_proof::{Rank, View};
 pub use leaders::{deputies, interleave, leader};
@@ -72,7 +74,8 @@ pub use load::Load;
 pub use log::Log;
 pub use manifest::Manifest;
 pub use openings::{ChainLink, Openings};
-pub use partial::{PartialBatch, WholePart};
+pub use partial::PartialBatch;
+pub use partial_entries::{PartialEntries, WholePart};
 pub use start::{LogStart, StartSearch};
 pub use state::{ChainState, Closing};
 pub use statement::Statement;

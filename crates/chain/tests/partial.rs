@@ -6,8 +6,8 @@ use std::{
 };
 
 use larkspur_chain::{
-    Block, Bundle, ChainState, Contents, Cursor, Halt, IdIndex, IndexFailure, Log, PartialBatch,
-    View, WholePart,
+    Block, Body, Bundle, ChainState, Contents, Cursor, Halt, HeldBatch, IdIndex, IndexFailure, Log,
+    PartialBatch, Payloads, Source, View, WholePart,
 };
 use larkspur_proof::{
     Batch, CertifiedHeader, Entries, Header, MemberId, Signature, Transaction, TxId,
@@ -132,7 +132,13 @@ impl Member {
 
     /// Sequences a block that has one bundle for each list of salts, all in one lane.
     fn sequence(&mut self, bundles: &[&[u64]]) -> (Batch, Vec<Arc<Bundle>>) {
-        let Self { fixture, log, state } = self;
+        let (block, bundles) = self.propose(bundles);
+        let (batch, _) = self.commit(holding(&block, &bundles, u8::MAX));
+        (batch.whole().unwrap().clone(), bundles)
+    }
+
+    fn propose(&mut self, bundles: &[&[u64]]) -> (Arc<Block>, Vec<Arc<Bundle>>) {
+        let Self { fixture, state, .. } = self;
         let mut cursor = state.cursors[0];
         let bundles = Vec::from_iter(bundles.iter().map(|salts| {
             let made = bundle(cursor, &transactions(fixture, salts.iter().copied()));
@@ -151,20 +157,34 @@ impl Member {
             plan: None,
         };
         *state = Arc::new(state.after(&fixture.committee, &block).unwrap());
-        let (good, mut contents) = (block.lanes(), Contents::new(Arc::new(block)).unwrap());
-        (0..).zip(&bundles).for_each(|(place, bundle)| assert!(contents.fill(place, bundle)));
+        (Arc::new(block), bundles)
+    }
+
+    fn commit(&mut self, contents: Contents) -> (HeldBatch, Source) {
+        let (Self { fixture, log, state }, good) = (self, contents.block().lanes());
         let derived = log.deriver(Vec::new()).derive(&contents, state.clone(), good).unwrap();
         let header = derived.batch().header.clone();
-        log.append(&log.indexer().index(derived, &contents).unwrap());
+        let indexed = log.indexer().index(derived, &Payloads::InFirstBody(contents)).unwrap();
+        log.append(&indexed);
         let certificate = fixture.certificate(&header, 0..3);
         let certified = CertifiedHeader { header, voucher: None, certificate };
-        (log.certify(certified.into()).unwrap(), bundles)
+        (log.certify(certified.into()).unwrap(), indexed.into_batch().1)
     }
 
     fn adopt_bare(&mut self, batch: &Batch) -> Result<(), Halt> {
         let sent = PartialBatch::from_bytes(PartialBatch::bare(batch).to_bytes()).unwrap();
         self.log.adopt(&sent.into()).map(|(checkpoint, _)| self.state = checkpoint.state)
     }
+}
+
+/// The block with the bundles whose bits are set in `mask`, and the manifests of the others.
+fn holding(block: &Arc<Block>, bundles: &[Arc<Bundle>], mask: u8) -> Contents {
+    let mut contents = Contents::new(block.clone()).unwrap();
+    for (place, bundle) in bundles.iter().enumerate() {
+        assert!(contents.fill_manifest(place, bundle.manifest()));
+        assert!(mask >> place & 1 == 0 || contents.fill(place, bundle));
+    }
+    contents
 }
 
 fn bundle(cursor: Cursor, transactions: &[Transaction]) -> Arc<Bundle> {
@@ -217,4 +237,40 @@ fn a_member_fills_in_exactly_the_parts_that_its_own_bundles_have() {
     assert_eq!(Vec::from_iter(partial.bare_parts()), [0, 1]);
     partial.fill_from([&forged].into_iter().chain(&bundles));
     assert_eq!(partial.to_batch(), Some(batch));
+}
+
+/// The second bundle has only a duplicate, and so no part.
+const BUNDLES: &[&[u64]] = &[&[0, 1, 0, 4], &[0], &[2], &[1, 3]];
+
+#[test]
+fn a_batch_derived_from_manifests_has_the_parts_that_its_body_has() {
+    let (whole, _) = Member::new().sequence(BUNDLES);
+    for mask in 0..16 {
+        let mut member = Member::new();
+        let (block, bundles) = member.propose(BUNDLES);
+        let body = holding(&block, &bundles, mask).body(block.id());
+        let (batch, source) = member.commit(Contents::from_body(&body).unwrap());
+
+        let mut expected = PartialBatch::whole(&whole);
+        expected.retain(|number| mask >> [0, 2, 3][number as usize] & 1 == 1);
+        let Source::Body(_, ranges) = source else { panic!("it refers to its body") };
+        let named =
+            Vec::from_iter(ranges.into_iter().flat_map(|it| body.parts.concat()[it].to_vec()));
+        assert_eq!(named, Vec::from_iter(expected.whole_parts().flat_map(|it| it.transactions)));
+        assert_eq!(batch, expected.into());
+    }
+}
+
+#[test]
+fn a_further_body_has_exactly_the_new_bundles_under_a_key_of_its_own() {
+    let (block, bundles) = Member::new().propose(BUNDLES);
+    let (id, earlier) = (block.id(), holding(&block, &bundles, 0b0001));
+    assert!(earlier.body_beyond(id, &earlier).is_none());
+    let [one, two] =
+        [0b0101, 0b1101].map(|it| holding(&block, &bundles, it).body_beyond(id, &earlier).unwrap());
+    assert!(one.key != two.key && one.key != id.digest);
+    assert!(Contents::from_body(&two).unwrap().bundles().eq(&bundles[2..]));
+    for key in [one.key, id.digest] {
+        assert!(Contents::from_body(&Body { key, ..two.clone() }).is_err());
+    }
 }

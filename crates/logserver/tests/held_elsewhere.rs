@@ -38,7 +38,7 @@ fn a_bare_part_sends_a_client_to_another_member_until_its_payload_has_come() {
     let mut commit =
         |records| writer.commit(&Write { records, safety_state: Default::default() }).unwrap();
     let certificate = Record::Certificate(batch.certified.clone());
-    commit(vec![Record::PartialBatch(PartialBatch::bare(&batch)), certificate]);
+    commit(vec![Record::partial(&PartialBatch::bare(&batch)), certificate]);
 
     let log = Log::new(reader, ids).unwrap();
     let refusals =

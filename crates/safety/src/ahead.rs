@@ -10,7 +10,7 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
-use larkspur_chain::{BlockId, ChainState, Contents, Derived, Halt, Indexed, Log};
+use larkspur_chain::{BlockId, ChainState, Derived, Halt, Indexed, Log, Payloads};
 use larkspur_proof::{Header, MemberSet};
 
 use crate::{
@@ -97,17 +97,17 @@ impl Ahead {
         self.given_to_index
     }
 
-    /// The job that indexes the batches of these next blocks, which must be committed and whole. There
-    /// is none while another is under way.
-    pub fn begin_indexing(&mut self, log: &Log, blocks: &[&Contents]) -> Option<Job> {
-        if blocks.is_empty() || self.indexing.is_some() {
-            return None;
-        }
+    pub fn is_indexing(&self) -> bool {
+        self.indexing.is_some()
+    }
+
+    /// The job that indexes the batches of the next blocks, which must be committed.
+    pub fn begin_indexing(&mut self, log: &Log, blocks: Vec<Payloads>) -> Job {
         let batches = self.batches[self.given_to_index..][..blocks.len()].iter().cloned();
-        let batches = batches.zip(blocks.iter().copied().cloned()).collect();
         self.given_to_index += blocks.len();
+        let batches = batches.zip(blocks).collect();
         let ticket = self.indexing.insert(Ticket::default()).clone();
-        Some(Job { ticket, work: Work::Index(log.indexer(), batches) })
+        Job { ticket, work: Work::Index(log.indexer(), batches) }
     }
 
     /// Takes the result of a job that is under way, and ignores any other.

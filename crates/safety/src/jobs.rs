@@ -5,7 +5,7 @@
 
 use std::{fmt, sync::Arc};
 
-use larkspur_chain::{ChainState, Contents, Derived, Deriver, Halt, Indexed, Indexer};
+use larkspur_chain::{ChainState, Contents, Derived, Deriver, Halt, Indexed, Indexer, Payloads};
 use larkspur_proof::{Digest, MemberSet};
 
 /// What a job does. One of each kind may be under way.
@@ -26,8 +26,8 @@ pub struct Job {
 
 pub(crate) enum Work {
     Derive(Box<Deriver>, Vec<Underived>),
-    /// Each batch with its whole block.
-    Index(Indexer, Vec<(Arc<Derived>, Contents)>),
+    /// Each batch with the payloads that it takes over.
+    Index(Indexer, Vec<(Arc<Derived>, Payloads)>),
 }
 
 /// A derivable block, the state after it, and the lanes that are not known to be bad in it.
@@ -98,7 +98,7 @@ impl Job {
                 Outcome::Derived(parent, blocks.into_iter().map(draft).collect())
             }
             Work::Index(indexer, batches) => {
-                let index = |(derived, contents)| indexer.index(derived, &contents);
+                let index = |(derived, payloads)| indexer.index(derived, &payloads);
                 Outcome::Indexed(batches.into_iter().map(index).collect())
             }
         };

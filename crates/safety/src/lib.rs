@@ -61,6 +61,7 @@ mod safety;
 mod signer;
 mod standby;
 mod starts;
+mod stored;
 pub mod tally;
 mod tree;
 mod verdicts;

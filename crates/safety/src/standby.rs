@@ -164,7 +164,7 @@ impl Standby {
     /// Batches from elsewhere (C5).
     fn adopt(&mut self, batch: &Batch) -> Result<(), Halt> {
         assert!(!self.has_taken_part(), "the disk is of a member that has a seat");
-        if self.log.uncertified().is_empty() {
+        let held = if self.log.uncertified().is_empty() {
             let (is_first, header) = (self.log.last().height == Height(0), batch.header());
             let (checkpoint, _) = self.log.adopt(&batch.clone().into())?;
             if is_first {
@@ -172,16 +172,17 @@ impl Standby {
             }
             self.signer.lower_floor(&checkpoint, self.disk.floor);
             self.records.push(Record::Batch(UncertifiedBatch::of(batch), Source::Inline));
+            batch.clone().into()
         } else {
-            self.log.certify(batch.certified.clone())?;
-        }
-        self.note_certified(batch.clone());
+            self.log.certify(batch.certified.clone())?
+        };
+        self.note_certified(held);
         Ok(())
     }
 
-    fn note_certified(&mut self, batch: Batch) {
-        self.records.push(Record::Certificate(batch.certified.clone()));
-        self.disk.certified = Some(batch.into());
+    fn note_certified(&mut self, batch: HeldBatch) {
+        self.records.push(Record::Certificate(batch.certified().clone()));
+        self.disk.certified = Some(batch);
     }
 
     /// What has joined the log since the last call, with the number of its sync (D2).

@@ -3,12 +3,13 @@
 use std::{cell::OnceCell, collections::BTreeMap, sync::Arc};
 
 use larkspur_chain::{
-    Block, BlockId, Body, Bundle, BundleRef, ChainState, Contents, Halt, Manifest, Statement, View,
+    Block, BlockId, Body, Bundle, BundleRef, ChainState, Contents, Halt, Manifest, Payloads,
+    Statement, View,
     rules::{LOG_TIME_AHEAD_MS, LOG_TIME_BEHIND_MS},
 };
 use larkspur_proof::{Committee, Digest, Height, Inbox, MemberId, MemberSet, Signature};
 
-use crate::{Authenticator, Tc, Verified};
+use crate::{Authenticator, Tc, Verified, stored::Stored};
 
 /// Why a block cannot be linked to the log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,8 +34,8 @@ pub struct Node {
     is_forged: bool,
     /// The block's TC, if it has one that verifies. It is verified once at most.
     tc: OnceCell<Option<Verified<Tc>>>,
-    /// Its body is on disk, or on the way there. Others may rely on that, so it is kept.
-    is_written: bool,
+    /// What is on disk, or on the way there. Others may rely on that, so it is kept.
+    stored: Stored,
     /// The lanes in which this member found every client's signature valid.
     pub(crate) good_lanes: MemberSet,
     /// The lanes in which it found an invalid one.
@@ -45,9 +46,9 @@ pub struct Node {
 }
 
 impl Node {
-    fn new(contents: Contents, is_written: bool) -> Self {
+    fn new(contents: Contents) -> Self {
         let (state, unverified, is_forged, good_lanes, bad_lanes) = Default::default();
-        let (state_before, tc, claimed_lanes, stored_lanes) = Default::default();
+        let (state_before, tc, stored, claimed_lanes, stored_lanes) = Default::default();
         Self {
             contents,
             state,
@@ -55,7 +56,7 @@ impl Node {
             unverified,
             is_forged,
             tc,
-            is_written,
+            stored,
             good_lanes,
             bad_lanes,
             claimed_lanes,
@@ -71,6 +72,16 @@ impl Node {
     /// What has arrived of all that it names.
     pub fn contents(&self) -> &Contents {
         &self.contents
+    }
+
+    /// Whether its first body is on disk, or on the way there.
+    pub fn is_written(&self) -> bool {
+        self.stored.is_written()
+    }
+
+    /// The lanes of which that goes for every payload. This member keeps those (S9).
+    pub fn written_lanes(&self) -> MemberSet {
+        self.stored.whole_lanes()
     }
 
     /// Whether it is derivable, and each bundle is known to come from its lane's member.
@@ -126,8 +137,10 @@ impl BlockTree {
         let mut nodes = BTreeMap::new();
         for body in written {
             let contents = Contents::from_body(body).map_err(|_| Halt::Unreadable("block"))?;
-            let id = BlockId { height: body.height, digest: body.key };
-            nodes.insert(id, Node::new(contents, true));
+            let id = contents.block().id();
+            let node = nodes.entry(id).or_insert_with(|| Node::new(contents.clone()));
+            node.contents.fill_from(&contents);
+            node.stored.recover(&contents, body.key == id.digest);
         }
         Ok(Self { committee, root, nodes })
     }
@@ -166,7 +179,7 @@ impl BlockTree {
     /// Adds a block, unless it is here already or over the size limit (B5).
     pub fn insert(&mut self, block: Arc<Block>) {
         if let Some(contents) = Contents::new(block) {
-            self.nodes.entry(contents.block().id()).or_insert(Node::new(contents, false));
+            self.nodes.entry(contents.block().id()).or_insert(Node::new(contents));
         }
     }
 
@@ -275,7 +288,7 @@ impl BlockTree {
         // The vote may commit the parent too, whose body a torn write can have lost.
         let is_parent_durable = parent_has_qc
             || block.parent.height == self.height()
-            || self.get(&block.parent).is_some_and(|parent| parent.is_written);
+            || self.get(&block.parent).is_some_and(Node::is_written);
         node.is_authentic()
             && (node.contents.is_whole() || self.committee.has_fewer_copies())
             && (earliest_ms..=latest_ms).contains(&block.log_time_ms)
@@ -294,10 +307,16 @@ impl BlockTree {
         self.get(child).filter(|node| node.state_before.as_deref() == Some(parent))?.state.as_ref()
     }
 
-    /// A complete block's body, unless it has been taken for the disk before.
+    /// A body with all that is here of a derivable block, and has not been taken for the disk before.
     pub(crate) fn take_unwritten(&mut self, id: BlockId) -> Option<Body> {
-        let node = self.nodes.get_mut(&id).expect("it is complete");
-        (!std::mem::replace(&mut node.is_written, true)).then(|| node.contents.body(id))
+        let node = self.nodes.get_mut(&id).expect("it is derivable");
+        node.stored.take_unwritten(id, &node.contents)
+    }
+
+    /// The payloads that the batch of a derivable block takes over. No others are written after this.
+    pub(crate) fn seal(&mut self, id: BlockId) -> Payloads {
+        let node = self.nodes.get_mut(&id).expect("it is derivable");
+        node.stored.seal(&node.contents)
     }
 
     pub(crate) fn get_mut(&mut self, id: &BlockId) -> Option<&mut Node> {
@@ -318,8 +337,9 @@ impl BlockTree {
     pub(crate) fn forget_abandoned(&mut self, view: View, keep: &[BlockId]) {
         let kept: Vec<_> =
             keep.iter().flat_map(|&id| self.ancestry(id)).map(|(&id, _)| id).collect();
-        self.nodes
-            .retain(|id, node| node.is_written || node.block().view >= view || kept.contains(id));
+        self.nodes.retain(|id, node| {
+            !node.stored.is_empty() || node.block().view >= view || kept.contains(id)
+        });
     }
 }
 

@@ -195,7 +195,7 @@ impl WriteBuffer {
     pub(crate) fn waiting_batches(&self) -> u64 {
         self.records
             .iter()
-            .filter(|record| matches!(record, Record::Batch(..) | Record::PartialBatch(_)))
+            .filter(|record| matches!(record, Record::Batch(..) | Record::PartialBatch(..)))
             .count() as u64
     }
 

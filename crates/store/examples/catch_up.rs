@@ -80,7 +80,7 @@ fn catch_up(source: &Reader, behind: &mut Store, is_bare: bool) -> Result<()> {
         lap(0);
         let (certified, entries, record) = if is_bare {
             let batch = PartialBatch::from_bytes(bytes)?;
-            (batch.certified().clone(), batch.entries().clone(), Record::PartialBatch(batch))
+            (batch.certified().clone(), batch.entries().clone(), Record::partial(&batch))
         } else {
             let batch = Batch::from_bytes(bytes)?;
             let record = Record::Batch(UncertifiedBatch::of(&batch), Source::Inline);

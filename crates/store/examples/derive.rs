@@ -11,7 +11,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use larkspur_chain::{Block, Bundle, ChainState, Contents, Load, Log, View};
+use larkspur_chain::{Block, Bundle, ChainState, Contents, Load, Log, Payloads, View};
 use larkspur_proof::{
     Certificate, CertifiedHeader, Committee, MemberId, MemberSet, MultiSignature, PublicKey,
     Signature, TransactionDraft, Via, fixtures::Fixture,
@@ -44,7 +44,9 @@ fn main() -> Result<(), Box<dyn Error>> {
         blocks.push(contents);
         if ahead.len() > most_ahead {
             let started = Instant::now();
-            log.append(&log.indexer().index(ahead[0].clone(), &blocks.remove(0))?);
+            log.append(
+                &log.indexer().index(ahead[0].clone(), &Payloads::InFirstBody(blocks.remove(0)))?,
+            );
             let header = ahead.remove(0).batch().header.clone();
             appending += started.elapsed();
             let certificate =

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use bytes::{Buf, Bytes};
-use larkspur_chain::{PartialBatch, UncertifiedBatch, WholePart};
+use larkspur_chain::{PartialEntries, UncertifiedBatch};
 use larkspur_proof::{
     BarePart, Error, Header, Part, Transaction, TxId,
     codec::{self, Codec},
@@ -32,9 +32,19 @@ impl Span {
         self.start..self.end
     }
 
-    fn of(range: &Range<usize>) -> Self {
-        Self { start: codec::length(range.start), end: codec::length(range.end) }
+    /// `None` unless `ranges` lie within `data`, and have so many `bytes` in all.
+    fn all(ranges: &[Range<usize>], data: Extent, bytes: usize) -> Option<Vec<Self>> {
+        let within = |it: &Range<usize>| it.start <= it.end && it.end <= data.len as usize;
+        let fits =
+            ranges.iter().all(within) && ranges.iter().map(Range::len).sum::<usize>() == bytes;
+        let span =
+            |it: &Range<usize>| Self { start: codec::length(it.start), end: codec::length(it.end) };
+        fits.then(|| ranges.iter().map(span).collect())
     }
+}
+
+fn size_of_all<'a>(transactions: impl IntoIterator<Item = &'a Transaction>) -> usize {
+    transactions.into_iter().map(|tx| tx.bytes().len()).sum()
 }
 
 /// A batch without its transactions.
@@ -81,10 +91,7 @@ impl BatchMetadata {
     /// `None` unless `ranges` lie within `data`, and are as long as the batch's transactions.
     pub fn new(batch: &UncertifiedBatch, ranges: &[Range<usize>], data: Extent) -> Option<Self> {
         let UncertifiedBatch { header, checkpoint, entries } = batch;
-        let within =
-            |range: &Range<usize>| range.start <= range.end && range.end <= data.len as usize;
-        let fits = ranges.iter().all(within)
-            && ranges.iter().map(Range::len).sum::<usize>() == entries.bytes();
+        let spans = Span::all(ranges, data, entries.bytes())?;
         let mut ids = Vec::with_capacity(entries.count() as usize);
         ids.extend(entries.slots().map(Transaction::id));
         let mut sizes = entries.slots().skip(header.forced as usize).map(|tx| tx.bytes().len());
@@ -94,33 +101,38 @@ impl BatchMetadata {
         };
         let parts = entries.parts().zip(entries.bare_parts());
         let parts = parts.map(|(fronts, bare)| fronts.iter().zip(bare).map(stored).collect());
-        fits.then(|| Self {
+        Some(Self {
             header: header.clone(),
             checkpoint: checkpoint.clone(),
             voids: entries.voids().to_vec(),
-            spans: ranges.iter().map(Span::of).collect(),
+            spans,
             slots: Slots::Full { ids, parts },
         })
     }
 
-    /// `data` is the batch's leading transactions, and then those of its `whole` parts.
-    pub fn of_partial(batch: &PartialBatch, whole: Vec<WholePart>, data: Extent) -> Self {
-        let (entries, mut whole) = (batch.entries(), whole.into_iter().peekable());
+    /// The same for the transactions that a partial batch has.
+    pub fn of_partial(
+        batch: &UncertifiedBatch<PartialEntries>,
+        ranges: &[Range<usize>],
+        data: Extent,
+    ) -> Option<Self> {
+        let spans = Span::all(ranges, data, size_of_all(batch.entries.transactions()))?;
+        let (entries, mut held) = (batch.entries.bare(), batch.entries.held_parts().peekable());
         let stored = |(number, bare): (u32, &BarePart)| {
-            let whole = whole.next_if(|part| part.number == number).map(|part| InData {
-                front: part.front,
-                bytes: codec::length(part.transactions.len()),
+            let whole = held.next_if(|it| it.0 == number).map(|(_, front, transactions)| InData {
+                front: front.clone(),
+                bytes: codec::length(size_of_all(transactions)),
             });
             StoredPart { bare: bare.clone(), whole }
         };
         let parts = entries.parts().map(|parts| (0..).zip(parts).map(stored).collect());
-        Self {
-            header: batch.header().clone(),
-            checkpoint: batch.checkpoint().clone(),
+        Some(Self {
+            header: batch.header.clone(),
+            checkpoint: batch.checkpoint.clone(),
             voids: entries.voids().to_vec(),
-            spans: vec![Span::of(&(0..data.len as usize))],
+            spans,
             slots: Slots::Full { ids: entries.ids().to_vec(), parts },
-        }
+        })
     }
 
     /// Each part, if the record says where it is.

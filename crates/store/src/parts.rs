@@ -1,8 +1,8 @@
 //! Reading a batch part by part, whether its parts are whole or bare (W26).
 
 use bytes::Bytes;
-use larkspur_chain::{PartialBatch, WholePart};
-use larkspur_proof::{Batch, Height, codec::Codec};
+use larkspur_chain::{PartialBatch, PartialEntries, WholePart};
+use larkspur_proof::{Batch, Height, Transaction, codec::Codec};
 
 use crate::{
     error::Error,
@@ -95,6 +95,25 @@ impl Log {
             batch.fill(part).map_err(|error| self.damaged(error))?;
         }
         Ok(batch)
+    }
+
+    /// What the record of an uncertified batch with bare parts has, checked against its header.
+    pub fn partial_entries(
+        &self,
+        batch: &BatchRef,
+        metadata: &BatchMetadata,
+    ) -> Result<PartialEntries, Error> {
+        let Slots::Full { ids, .. } = &metadata.slots else { unreachable!("it has a bare part") };
+        let (header, held) = (&metadata.header, self.in_record(batch, metadata)?);
+        let list = [&header.forced.to_bytes()[..], &held.leading].concat();
+        let leading: Vec<Transaction> = self.decode(batch.data.file, list.into())?;
+        let parts = metadata.parts().iter().map(|it| it.bare.clone()).collect();
+        let (front, others) =
+            ((metadata.voids.clone(), Some(parts)), ids.iter().skip(leading.len()));
+        let entries = PartialEntries::checked(header, front, leading, others.copied());
+        let mut entries = entries.map_err(|error| self.damaged(error))?;
+        let filled = held.parts.iter().flatten().try_for_each(|part| entries.fill(part));
+        filled.map(|()| entries).map_err(|error| self.damaged(error))
     }
 
     fn whole_parts(&self, stored: &Stored) -> Result<Vec<WholePart>, Error> {

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, thread};
 
-use larkspur_chain::UncertifiedBatch;
+use larkspur_chain::{HeldEntries, UncertifiedBatch};
 use larkspur_proof::Height;
 
 use crate::{
@@ -11,7 +11,6 @@ use crate::{
     ids::{Ids, Watermark},
     log::{Log, Stored},
     manifest::Manifest,
-    record,
 };
 
 /// Restoring ids is many small reads, which a disk serves faster in parallel.
@@ -24,12 +23,15 @@ const RESTORED_TOGETHER: usize = 16;
 pub fn restore_ids(
     log: &Arc<Log>,
     manifest: &mut Manifest,
-    uncertified: &[UncertifiedBatch],
+    uncertified: &[UncertifiedBatch<HeldEntries>],
 ) -> Result<Ids, Error> {
     let certified_end = log.catalog().newest().map_or(0, |batch| batch.end_index());
     let end_index = uncertified.last().map_or(certified_end, |batch| batch.header.end_index());
     let ids = Ids::new(log.clone(), manifest.id_seed, manifest.flushed.clone(), end_index);
-    ids.restore(uncertified.iter().flat_map(|it| record::live_ids(&it.header, &it.entries)));
+    ids.restore(uncertified.iter().flat_map(|it| {
+        let index = |slot: u32| it.header.first_index.saturating_add(slot.into());
+        it.entries.live_ids().map(move |(slot, id)| (*id, index(slot)))
+    }));
 
     let (mut excluded, missing) = (manifest.flushed.excluded(), log.catalog().missing.clone());
     // Those that have been pruned or cut off no longer matter.

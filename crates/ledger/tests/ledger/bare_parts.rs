@@ -50,7 +50,7 @@ fn store(ledger: &TestLedger, log: &[Batch], is_bare: impl Fn(u64) -> bool) -> (
     let records = log.iter().flat_map(|batch| {
         let mut stored = PartialBatch::whole(batch);
         stored.retain(|_| !is_bare(batch.header().height.0));
-        [Record::PartialBatch(stored), Record::Certificate(batch.certified.clone())]
+        [Record::partial(&stored), Record::Certificate(batch.certified.clone())]
     });
     let write = Write { records: records.collect(), safety_state: Default::default() };
     store.writer.commit(&write).unwrap();

@@ -178,7 +178,10 @@ impl Process<'_> {
         let newest = standby.newest().map_or(Height(0), |newest| newest.height);
         if adopted.is_empty() {
             for height in (before + 1..=newest.0).map(Height) {
-                self.reader.batch(height)?.into_iter().for_each(|it| self.gateway.publish(it));
+                self.reader
+                    .partial_batch(height)?
+                    .into_iter()
+                    .for_each(|it| self.gateway.publish(it));
             }
         }
         adopted.into_iter().for_each(|batch| self.gateway.publish(batch));

@@ -57,8 +57,7 @@ fn start() -> (Rig, Vec<Batch>, Arc<Others>) {
         let batch = rig.log.append_with(rig.log_time_ms + height, entries, |_| ());
         let mut stored = PartialBatch::whole(&rig.claim(batch.clone()));
         stored.retain(|part| height % 3 == 0 || (height % 3 == 1 && part == 0));
-        rig.unsynced =
-            vec![Record::PartialBatch(stored), Record::Certificate(batch.certified.clone())];
+        rig.unsynced = vec![Record::partial(&stored), Record::Certificate(batch.certified.clone())];
         rig.sync();
         log.push(batch);
     }

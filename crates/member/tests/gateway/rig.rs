@@ -187,7 +187,7 @@ impl Rig {
         let batch = self.log.append_with(self.log_time_ms, entries, |_| ());
         let bare = larkspur_protocol::PartialBatch::bare(&self.claim(batch));
         let at = self.unsynced.len() - 2;
-        self.unsynced[at] = Record::PartialBatch(bare.clone());
+        self.unsynced[at] = Record::partial(&bare);
         self.gateway.publish(bare);
     }
 

@@ -56,7 +56,7 @@ impl Safety {
             let certified = certifier.certify_oldest(authenticator, log, may_vouch)?;
             certified.map(|it| log.certify(Arc::new(it))).transpose()
         })?;
-        Ok(batch.map(HeldBatch::from).inspect(|batch| self.on_certified(batch)))
+        Ok(batch.inspect(|batch| self.on_certified(batch)))
     }
 
     /// The members that have been caught sending a bad share since the last call.
@@ -100,7 +100,7 @@ impl Safety {
 
     fn adopt_next(&mut self, batch: &HeldBatch) -> Result<(HeldBatch, Option<Appended>), Halt> {
         if !self.log.uncertified().is_empty() {
-            let own = self.log.certify(batch.certified().clone())?.into();
+            let own = self.log.certify(batch.certified().clone())?;
             self.on_certified(&own);
             return Ok((own, None));
         }
@@ -120,10 +120,7 @@ impl Safety {
         self.signer.lower_floor(&checkpoint, self.index_floor);
         self.extend_chain(batch.header(), &checkpoint)?;
         self.append(batch.header(), &checkpoint)?;
-        self.writes.write(match &batch {
-            HeldBatch::Whole(batch) => Record::Batch(UncertifiedBatch::of(batch), Source::Inline),
-            HeldBatch::Partial(batch) => Record::PartialBatch(batch.clone()),
-        });
+        self.writes.write(batch.uncertified().record(Source::Inline));
         self.on_certified(&batch);
         let bytes = batch.whole().map(|batch| batch.entries.bytes());
         Ok((batch, Some(Appended { checkpoint, entries, bytes })))

@@ -1,6 +1,6 @@
 //! From a block to its batch, and the shares that this member gives it.
 
-use larkspur_chain::{BlockId, BundleRef, ChainLink, Checkpoint, Halt, Record};
+use larkspur_chain::{BlockId, BundleRef, ChainLink, Checkpoint, Contents, Halt};
 use larkspur_proof::{Header, Height, MemberId, MemberSet};
 
 use super::{Appended, Safety};
@@ -181,13 +181,22 @@ impl Safety {
 
     /// Indexes the next committed blocks that have decided batches.
     fn begin_indexing(&mut self) -> Option<Job> {
+        if self.ahead.is_indexing() {
+            return None;
+        }
         // The body is written with the batch, and may have been forgotten since that was derived.
-        let whole = |id| self.tree.get(id).map(Node::contents).filter(|it| it.is_whole());
+        let is_ready = |id: &BlockId| {
+            let is_enough = |it: &Contents| {
+                it.is_whole() || (it.is_derivable() && self.committee.has_fewer_copies())
+            };
+            self.may_derive(id.height)
+                && self.tree.get(id).map(Node::contents).is_some_and(is_enough)
+        };
         let decided = self.committed().iter().take(self.ahead.batches().len());
         let next = decided.skip(self.ahead.given_to_index()).take(JOB_BLOCKS);
-        let blocks =
-            Vec::from_iter(next.take_while(|id| self.may_derive(id.height)).map_while(whole));
-        self.ahead.begin_indexing(&self.log, &blocks)
+        let blocks = Vec::from_iter(next.copied().take_while(is_ready));
+        let blocks = Vec::from_iter(blocks.into_iter().map(|id| self.tree.seal(id)));
+        (!blocks.is_empty()).then(|| self.ahead.begin_indexing(&self.log, blocks))
     }
 
     /// A member that started midway derives nothing up to its floor (R4), and none derives while
@@ -224,8 +233,8 @@ impl Safety {
         }
         self.writes.hold(self.signer.shares([&batch.header].into_iter()));
         self.append(&batch.header, &checkpoint)?;
-        let bytes = Some(batch.entries.bytes());
-        self.writes.write(Record::Batch(batch, source));
+        let bytes = batch.entries.whole().map(|entries| entries.bytes());
+        self.writes.write(batch.record(source));
         Ok(Some(Appended { checkpoint, entries, bytes }))
     }
 

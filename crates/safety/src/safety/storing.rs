@@ -64,7 +64,7 @@ impl Safety {
         self.write_body(id);
         let node = self.tree.get_mut(&id).expect("it has just been written");
         if self.committee.has_fewer_copies() && !node.block().bundles.is_empty() {
-            let lanes = node.contents().whole_lanes();
+            let lanes = node.written_lanes();
             node.claimed_lanes = Some(lanes);
             self.writes.hold([Unsynced(VotingMessage::Stored(id, lanes))]);
         }

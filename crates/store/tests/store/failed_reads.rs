@@ -26,7 +26,7 @@ fn assert_is_whole(disk: &Disk) {
     let store = disk.open();
     assert_eq!(store.recovered.safety_state, Some(write(Vec::new()).safety_state));
     assert_eq!(store.reader.heights(), Some(Height(1)..=Height(6)));
-    assert_eq!(store.recovered.uncertified, [uncertified(&CHAIN[6])]);
+    assert_eq!(store.recovered.uncertified, [uncertified(&CHAIN[6]).into()]);
     assert_eq!(read_all(&store, 0), 0);
     assert_eq!(damage_found(&store), 0);
     assert!(!disk.file("set-aside").exists());

@@ -327,7 +327,7 @@ fn blocks_that_the_release_left_unfinished_become_the_batches_that_it_would_have
             let batch =
                 log.deriver(Vec::new()).derive(&contents, after, contents.block().lanes()).unwrap();
             let expected = &BATCHES[body.height.0 as usize - 1];
-            assert_eq!(batch.with_payloads(&contents).0, UncertifiedBatch::of(expected));
+            assert_eq!(batch.with_payloads(&contents).0, UncertifiedBatch::of(expected).into());
             derived.push((expected.header().count, expected.header().forced));
         }
     }

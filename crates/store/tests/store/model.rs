@@ -112,7 +112,7 @@ impl Model {
             CHAIN[self.certified..self.batches].iter().map(uncertified).collect();
         let mut same = store.recovered.certified.as_ref().and_then(|it| it.whole())
             == CHAIN[..self.certified].last()
-            && store.recovered.uncertified == expected
+            && store.recovered.uncertified == Vec::from_iter(expected.into_iter().map(Into::into))
             && flat(&store.recovered.bodies) == flat(&self.bodies);
         for (at, batch) in CHAIN.iter().enumerate() {
             same &= match store.reader.batch(batch.header().height)? {

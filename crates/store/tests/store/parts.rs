@@ -2,8 +2,9 @@
 
 use std::{fs, sync::LazyLock, time::Duration};
 
-use larkspur_chain::{BareEntries, IdIndex, PartialBatch, Record};
-use larkspur_proof::{Batch, Entries, Height, codec::Codec, fixtures::in_bundles};
+use bytes::Bytes;
+use larkspur_chain::{BareEntries, Body, IdIndex, PartialBatch, Record, Source};
+use larkspur_proof::{Batch, Digest, Entries, Height, codec::Codec, fixtures::in_bundles};
 use larkspur_store::{Error, OpenError, Options, ResumesFrom, Store, Trees};
 use proptest::{collection::vec, prelude::*, sample::Index};
 
@@ -75,7 +76,7 @@ impl Model {
         let batch = &PARTED[self.0.len()];
         let entries = BareEntries::of(&batch.entries);
         assert_eq!(store.ids.claim_all(batch.header().first_index, &entries), Ok(true));
-        let records = vec![Record::PartialBatch(partial(batch, mask)), certificate(batch)];
+        let records = vec![Record::partial(&partial(batch, mask)), certificate(batch)];
         store.writer.commit(&write(records)).unwrap();
         self.0.push(mask);
     }
@@ -376,12 +377,34 @@ fn an_owner_that_takes_no_bare_parts_refuses_a_log_that_ends_with_one_and_loses_
 }
 
 #[test]
-fn a_partial_batch_needs_its_certificate_at_once_and_later_parts_need_their_batch() {
-    let batch = partial(&PARTED[0], 1);
-    for record in [Record::PartialBatch(batch.clone()), Record::Parts(batch)] {
-        let disk = Disk::new();
-        let result = open(&disk).writer.commit(&write(vec![record]));
-        assert!(matches!(result, Err(Error::Misfit(_))));
-        assert_eq!(open(&disk).reader.heights(), None);
+fn later_parts_need_their_batch() {
+    let disk = Disk::new();
+    let result = open(&disk).writer.commit(&write(vec![Record::Parts(partial(&PARTED[0], 1))]));
+    assert!(matches!(result, Err(Error::Misfit(_))));
+    assert_eq!(open(&disk).reader.heights(), None);
+}
+
+#[test]
+fn partial_batches_in_their_bodies_outlast_a_restart_and_get_their_certificates_later() {
+    let disk = Disk::new();
+    let batches =
+        Vec::from_iter((0..).zip(&PARTED[..ALL as usize]).map(|(at, it)| partial(it, at)));
+    let mut store = open(&disk);
+    for batch in &batches {
+        let (batch, height, key) = (batch.uncertified(), batch.header().height, Digest::ZERO);
+        let mut parts = vec![Bytes::from_static(b"head")];
+        parts.extend(batch.entries.transactions().map(|tx| tx.bytes().clone()));
+        let held = 4..parts.iter().map(Bytes::len).sum();
+        let batch = Record::PartialBatch(batch, Source::Body(key, vec![held]));
+        store
+            .writer
+            .commit(&write(vec![Record::Body(Body { height, key, parts }), batch]))
+            .unwrap();
     }
+    drop(store);
+    let mut store = open(&disk);
+    let expected = Vec::from_iter(batches.iter().map(|it| it.uncertified().into()));
+    assert_eq!(store.recovered.uncertified, expected);
+    store.writer.commit(&write(PARTED[..batches.len()].iter().map(certificate).collect())).unwrap();
+    Model((0..ALL).collect()).assert_in(&store);
 }

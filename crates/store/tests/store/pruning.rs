@@ -78,7 +78,7 @@ fn an_early_body_outlives_the_batches_around_it() {
     store.writer.commit(&write(vec![Record::Batch(uncertified(&CHAIN[33]), source)])).unwrap();
     drop(store);
     prune(&disk, 40, u64::MAX);
-    assert_eq!(disk.open().recovered.uncertified, [uncertified(&CHAIN[33])]);
+    assert_eq!(disk.open().recovered.uncertified, [uncertified(&CHAIN[33]).into()]);
 }
 
 #[test]

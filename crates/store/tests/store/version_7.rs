@@ -118,7 +118,7 @@ fn its_blocks_become_the_batches_that_the_release_derived() {
             let Some(after) = state.after(&committee, contents.block()) else { continue };
             let good = contents.block().lanes();
             let batch = log.deriver(Vec::new()).derive(&contents, after.into(), good).unwrap();
-            assert_eq!(batch.with_payloads(&contents).0, UncertifiedBatch::of(expected));
+            assert_eq!(batch.with_payloads(&contents).0, UncertifiedBatch::of(expected).into());
             let forced = expected.header().forced > 0;
             derived.extend(expected.entries.slots().map(|tx| (forced, tx.after().is_some())));
         }

@@ -431,7 +431,9 @@ impl Caller {
                 let id = state.ballot.block;
                 assert!(self.safety.undecided_lanes(id).is_empty(), "K2: a batch has no verdict");
                 let node = self.safety.tree().get(&id).expect("it has just been decided");
-                self.batches.note_derived(&derived.with_payloads(node.contents()).0);
+                self.batches.note_derived(
+                    &derived.with_payloads(node.contents()).0.whole().expect("it is whole"),
+                );
                 let good = MemberSet(!node.bad_lanes().0);
                 let faults = std::mem::take(&mut *self.index_faults.lock());
                 let again = log.deriver(ahead[..nth].to_vec()).derive(node.contents(), state, good);
@@ -504,7 +506,7 @@ impl Caller {
             OTHERS.iter().for_each(|from| self.safety.on_claim(from, id, lanes));
             self.work(choices);
             let appended = self.safety.sequence().ok()??;
-            self.batches.note_committed(self.safety.log().uncertified().back()?);
+            self.batches.note_committed(&self.safety.log().uncertified().back()?.whole()?);
             self.oracle.judge_derived(id.height, &self.disk);
             self.oracle.on_appended(self.peers.committee, &appended.checkpoint);
         }
@@ -515,7 +517,9 @@ impl Caller {
         if choices.one_in(3) {
             self.safety.repeat_shares();
         }
-        let own = Vec::from_iter(self.safety.log().uncertified());
+        let own = Vec::from_iter(
+            self.safety.log().uncertified().iter().filter_map(UncertifiedBatch::whole),
+        );
         let header = choices.recent(&own)?.header.clone();
         for from in signers(choices).iter() {
             let share = Share::Bls([choices.one_in(16).into(); _]);

@@ -33,7 +33,8 @@ impl Disk {
     fn append(&mut self, record: Record) {
         match record {
             Record::Body(body) => {
-                assert!(Contents::from_body(&body).is_ok(), "C2: a body was written incomplete");
+                let is_whole = Contents::from_body(&body).is_ok_and(|it| it.is_whole());
+                assert!(is_whole, "C2: a body was written incomplete");
                 self.bodies.push(body);
             }
             Record::Batch(batch, _) => {
@@ -42,7 +43,9 @@ impl Disk {
                 assert!(follows, "C1: a batch does not follow the one written before it");
                 self.batches.push(batch);
             }
-            Record::PartialBatch(_) | Record::Parts(_) => panic!("C5: a batch was written in part"),
+            Record::PartialBatch(..) | Record::Parts(_) => {
+                panic!("C5: a batch was written in part")
+            }
             Record::Certificate(certified) => {
                 let oldest = self.batches.get(self.certificates.len()).map(|it| &it.header);
                 assert_eq!(oldest, Some(&certified.header), "C3: a certificate is out of turn");
@@ -74,7 +77,7 @@ impl Disk {
         let recovered = Recovered {
             safety_state: self.safety_state.clone(),
             certified: certified.map(Into::into),
-            uncertified: uncertified.to_vec(),
+            uncertified: uncertified.iter().cloned().map(Into::into).collect(),
             bodies: self.bodies.iter().filter(|body| body.height > height).cloned().collect(),
             floor: self.floor,
             syncs: 0,

@@ -159,10 +159,10 @@ impl Proposal {
             self.bundles.iter().for_each(|bundle| _ = contents.fill(place, bundle));
         }
         self.inbox.iter().for_each(|inbox| contents.fill_inbox(inbox));
-        let last = log.last().cloned().into_iter().collect();
+        let last = Vec::from_iter(log.last().cloned().map(Into::into));
         let (end, _) = Log::new(committee.clone(), Box::new(ids), None, last).ok()?;
         let derived = end.deriver(Vec::new()).derive(&contents, state, MemberSet(u128::MAX));
-        log.push(derived.ok()?.with_payloads(&contents).0);
+        log.push(derived.ok()?.with_payloads(&contents).0.whole()?);
         Some(log)
     }
 }

@@ -1,7 +1,7 @@
 //! What damage leaves of a log, record by record, by the rules of `docs/spec/storage.md` (W10).
 
 use larkspur_proof::{Batch, Height};
-use larkspur_protocol::{HeldBatch, UncertifiedBatch};
+use larkspur_protocol::HeldBatch;
 
 use super::{Disk, Written};
 use crate::{Damage, rng::Rng};
@@ -45,11 +45,8 @@ impl Disk {
             Written::Batch(height, _) => self.spoil(height, true),
             Written::Certificate(height) if is_last && height == self.certified_height() => {
                 let batch = self.uncertify_last();
-                batch
-                    .whole()
-                    .into_iter()
-                    .for_each(|it| self.uncertified.push_front(UncertifiedBatch::of(it)));
-                if self.damaged.remove(&height).is_some() || batch.whole().is_none() {
+                self.uncertified.push_front(batch.uncertified());
+                if self.damaged.remove(&height).is_some() {
                     self.uncertified.clear();
                 }
             }

@@ -12,9 +12,9 @@ use std::{
 };
 
 use bytes::Bytes;
-use larkspur_proof::{Batch, ClosingProof, Digest, Header, Height, TxId};
+use larkspur_proof::{Batch, ClosingProof, Digest, Header, Height, Transaction, TxId};
 use larkspur_protocol::{
-    Body, HeldBatch, HistoryBound, IdIndex, IndexFailure, Record, Recovered, Source,
+    Body, HeldBatch, HeldEntries, HistoryBound, IdIndex, IndexFailure, Record, Recovered, Source,
     UncertifiedBatch, Write, initial_safety_state, newest_headers,
 };
 use parking_lot::Mutex;
@@ -28,9 +28,7 @@ pub struct Disk {
     pub closing_proofs: Vec<ClosingProof>,
     bodies: Vec<Body>,
     certified: VecDeque<HeldBatch>,
-    uncertified: VecDeque<UncertifiedBatch>,
-    /// A batch with bare parts, until the certificate that must be in the same write.
-    partial: Option<HeldBatch>,
+    uncertified: VecDeque<UncertifiedBatch<HeldEntries>>,
     /// The bodies of certified heights. They matter again if the certificates are lost.
     used_bodies: Vec<Body>,
     /// The records that are not pruned, in the order in which they were written.
@@ -62,9 +60,7 @@ impl Disk {
 
     pub fn commit(&mut self, write: Write) -> Verdict {
         self.safety_state = Some(write.safety_state);
-        write.records.into_iter().try_for_each(|record| self.append(record))?;
-        ensure!(self.partial.is_none(), Promise::Contract, "a partial batch has no certificate");
-        Ok(())
+        write.records.into_iter().try_for_each(|record| self.append(record))
     }
 
     pub fn safety_state(&self) -> Option<Bytes> {
@@ -103,30 +99,10 @@ impl Disk {
                 self.bodies.push(body);
             }
             Record::Batch(batch, source) => {
-                let height = batch.header.height;
-                let follows = self.last().is_none_or(|last| batch.header.follows(last));
-                ensure!(follows, Promise::Contract, "batch {height} was written out of turn");
-                let key = if let Source::Body(key, _) = source { Some(key) } else { None };
-                self.written.push(Written::Batch(height, key));
-                if let Source::Body(key, ranges) = source {
-                    let parts = self.body(height, key).map_or(&[][..], |body| &body.parts);
-                    let named = ranges.into_iter().flat_map(|range| slices(parts, range));
-                    let meant = batch.entries.transactions().iter().map(|tx| &tx.bytes()[..]);
-                    ensure!(
-                        are_same_bytes(named, meant),
-                        Promise::Contract,
-                        "batch {height} is not in its body"
-                    );
-                }
-                self.uncertified.push_back(batch);
+                self.append_batch(batch.clone().into(), source, batch.entries.slots())?;
             }
-            Record::PartialBatch(batch) => {
-                let (header, height) = (batch.header(), batch.header().height);
-                let follows =
-                    self.partial.is_none() && self.last().is_none_or(|last| header.follows(last));
-                ensure!(follows, Promise::Contract, "batch {height} was written out of turn");
-                self.written.push(Written::Batch(height, None));
-                self.partial = Some(HeldBatch::Partial(batch));
+            Record::PartialBatch(batch, source) => {
+                self.append_batch(batch.clone().into(), source, batch.entries.transactions())?;
             }
             Record::Parts(batch) => {
                 let height = batch.header().height;
@@ -135,12 +111,9 @@ impl Disk {
             }
             Record::Certificate(certified) => {
                 let height = certified.header.height;
-                let whole = self.uncertified.pop_front_if(|batch| batch.header == certified.header);
-                let partial = self.partial.take_if(|batch| *batch.certified() == certified);
-                let whole = whole.map(|UncertifiedBatch { checkpoint, entries, .. }| {
-                    Batch { certified, checkpoint, entries }.into()
-                });
-                let Some(batch) = whole.or(partial) else {
+                let oldest =
+                    self.uncertified.pop_front_if(|batch| batch.header == certified.header);
+                let Some(batch) = oldest.map(|batch| batch.certify(certified)) else {
                     return Promise::Contract.broken(format!("certificate {height} has no batch"));
                 };
                 self.certified.push_back(batch);
@@ -148,6 +121,30 @@ impl Disk {
                 self.used_bodies.extend(self.bodies.extract_if(.., |body| body.height <= height));
             }
         }
+        Ok(())
+    }
+
+    fn append_batch<'a>(
+        &mut self,
+        batch: UncertifiedBatch<HeldEntries>,
+        source: Source,
+        transactions: impl Iterator<Item = &'a Transaction>,
+    ) -> Verdict {
+        let height = batch.header.height;
+        let follows = self.last().is_none_or(|last| batch.header.follows(last));
+        ensure!(follows, Promise::Contract, "batch {height} was written out of turn");
+        let key = if let Source::Body(key, _) = source { Some(key) } else { None };
+        self.written.push(Written::Batch(height, key));
+        if let Source::Body(key, ranges) = source {
+            let parts = self.body(height, key).map_or(&[][..], |body| &body.parts);
+            let named = ranges.into_iter().flat_map(|range| slices(parts, range));
+            let is_there = are_same_bytes(
+                named,
+                Vec::from_iter(transactions.map(|tx| &tx.bytes()[..])).into_iter(),
+            );
+            ensure!(is_there, Promise::Contract, "batch {height} is not in its body");
+        }
+        self.uncertified.push_back(batch);
         Ok(())
     }
 
@@ -213,7 +210,9 @@ impl Disk {
     }
 
     pub fn has_bare_part(&self, height: Height) -> bool {
+        let uncertified = self.uncertified.iter().find(|batch| batch.header.height == height);
         self.as_written(height).is_some_and(|batch| batch.whole().is_none())
+            || uncertified.is_some_and(|batch| batch.entries.whole().is_none())
     }
 
     fn note_completeness(&self) {
@@ -255,7 +254,7 @@ impl Disk {
         }
         for UncertifiedBatch { header, entries, .. } in &self.uncertified {
             let index = |entry| header.first_index + u64::from(entry);
-            ids.indexes.lock().extend(entries.live().map(|(entry, tx)| (*tx.id(), index(entry))));
+            ids.indexes.lock().extend(entries.live_ids().map(|(entry, id)| (*id, index(entry))));
         }
         let recovered = Recovered {
             safety_state: self.safety_state.clone(),

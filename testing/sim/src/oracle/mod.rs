@@ -3,6 +3,7 @@
 mod early;
 mod liveness;
 mod log;
+mod payloads;
 mod signing_history;
 
 use std::fmt;

@@ -262,6 +262,11 @@ impl World<'_> {
             if let Record::Body(body) = record {
                 let block = Block::read(&mut body.parts[0].clone()).expect("it begins the body");
                 self.written_blocks.entry(block.rank()).or_default().insert(body.key);
+                self.log.bodies.add(body);
+            }
+            if let Record::PartialBatch(batch, _) = record {
+                let verdict = self.log.on_written_in_part(member, batch);
+                self.judge(verdict);
             }
             if let Record::Batch(batch, _) = record {
                 let has_abandoned = !self.log.early.abandoned_for(member, &batch.header).is_empty();
@@ -275,10 +280,11 @@ impl World<'_> {
         }
         let derived = write.records.iter().find_map(|record| match record {
             Record::Batch(batch, Source::Body(..)) if is_honest => Some(batch.header.height),
+            Record::PartialBatch(batch, Source::Body(..)) if is_honest => Some(batch.header.height),
             _ => None,
         });
         let partial = Vec::from_iter(write.records.iter().filter_map(|record| match record {
-            Record::PartialBatch(batch) if is_honest => Some(batch.clone()),
+            Record::PartialBatch(batch, _) if is_honest => Some(batch.clone()),
             _ => None,
         }));
         self.outcome.bare_batches += partial.len() as u64;
