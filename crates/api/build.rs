@@ -12,6 +12,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         "larkspur/v1/ledger.proto",
         "larkspur/v1/epochs.proto",
         "larkspur/v1/follower.proto",
+        "larkspur/v1/holder.proto",
     ])?;
     let descriptors = Path::new(&env::var("OUT_DIR")?).join("descriptors.bin");
     fs::write(descriptors, compiler.encode_file_descriptor_set())?;

@@ -29,6 +29,11 @@ const LARGEST_SEND: Duration = Duration::from_millis(50);
 /// Each byte of a new batch earns this many beyond the rate. So posting and a reader can both keep up
 /// with the log, whatever else fills the uplink.
 const EARNED_PER_NEW_BYTE: f64 = 2.0;
+/// Each byte that a member has of a new partial batch lets it fetch this much beyond the rate. An average
+/// member can then gather a third of the log for feeds, and no link carries much more than it did.
+const FETCHED_PER_HELD_BYTE: f64 = 0.25;
+/// The most of that which can be saved up. It is the size of the largest batch.
+const MOST_FETCH_CREDIT: f64 = (16 << 20) as f64;
 
 /// Clones share one budget. The default has no limit.
 #[derive(Clone, Default)]
@@ -40,6 +45,8 @@ struct Shared {
     turn: tokio::sync::Mutex<()>,
     /// The first of them and the poster then wait here, and so alternate.
     front: tokio::sync::Mutex<()>,
+    /// Fetches are paid for in this order.
+    fetching: tokio::sync::Mutex<()>,
 }
 
 struct State {
@@ -47,6 +54,8 @@ struct State {
     /// Bytes that have been spent, and not yet earned as of `updated`.
     debt: f64,
     updated: Instant,
+    /// Bytes that may be fetched beyond the rate.
+    fetch_credit: f64,
     /// When a sender last had to wait, and when the rate last fell.
     limited: Option<Instant>,
     backed_off: Option<Instant>,
@@ -69,6 +78,13 @@ impl State {
         }
     }
 
+    /// Pays as much of what is `owed` as partial batches have earned, and returns the rest.
+    fn take_fetch_credit(&mut self, owed: &mut f64) -> f64 {
+        let paid = self.fetch_credit.min(owed.max(0.0));
+        (self.fetch_credit, *owed) = (self.fetch_credit - paid, *owed - paid);
+        *owed
+    }
+
     /// Spends `bytes` unless too much is owed. The caller then tries again after [`BURST`].
     fn try_spend(&mut self, bytes: usize) -> bool {
         self.advance();
@@ -86,9 +102,10 @@ impl Budget {
     /// A budget that starts low, and finds what the uplink can spare.
     pub fn adaptive() -> Self {
         let (updated, limited, backed_off) = (Instant::now(), None, None);
-        let state = State { rate: LEAST_RATE, debt: 0.0, updated, limited, backed_off };
-        let (turn, front) = Default::default();
-        Self(Some(Arc::new(Shared { state: Mutex::new(state), turn, front })))
+        let state =
+            State { rate: LEAST_RATE, debt: 0.0, updated, fetch_credit: 0.0, limited, backed_off };
+        let (turn, front, fetching) = Default::default();
+        Self(Some(Arc::new(Shared { state: Mutex::new(state), turn, front, fetching })))
     }
 
     /// Waits until `bytes` may be sent, behind all who came before.
@@ -108,12 +125,12 @@ impl Budget {
         }
     }
 
-    /// Waits for as long as `bytes` take at the rate alone, for what was fetched on a reader's behalf.
-    /// New batches earn nothing toward it, as they arrive on the same link and may already fill it.
-    pub async fn pay_from_rate(&self, bytes: usize) {
+    /// Waits until `bytes` that were fetched on a reader's behalf are paid for, behind all who came before.
+    /// Whole batches earn nothing toward that, as they arrive on the same link and may already fill it.
+    pub async fn pay_for_fetch(&self, bytes: usize) {
         let Some(shared) = &self.0 else { return };
-        let mut owed = bytes as f64;
-        while owed > 0.0 {
+        let (_turn, mut owed) = (shared.fetching.lock().await, bytes as f64);
+        while shared.state.lock().take_fetch_credit(&mut owed) > 0.0 {
             let began = Instant::now();
             sleep(BURST).await;
             let mut state = shared.state.lock();
@@ -121,6 +138,13 @@ impl Budget {
             state.limited = Some(state.updated);
             owed -= state.rate * began.elapsed().as_secs_f64();
         }
+    }
+
+    /// Says that the log has grown by a batch with bare parts, of which this many bytes are here.
+    pub fn note_partial_batch(&self, bytes: usize) {
+        let Some(shared) = &self.0 else { return };
+        let credit = &mut shared.state.lock().fetch_credit;
+        *credit = (*credit + FETCHED_PER_HELD_BYTE * bytes as f64).min(MOST_FETCH_CREDIT);
     }
 
     /// Says that the log has grown by a batch of this size.
@@ -222,7 +246,7 @@ mod tests {
             let (budget, mut fetched) = (Budget::adaptive(), 0);
             let reader = async {
                 loop {
-                    budget.pay_from_rate(1 << 20).await;
+                    budget.pay_for_fetch(1 << 20).await;
                     fetched += 1;
                 }
             };

@@ -53,8 +53,8 @@ pub const MAX_SETTLE_HEIGHTS: usize = 256;
 // responses without answers. Ask for it in any client that fails over, as the SDKs do.
 pub const HEARTBEATS_HEADER: &str = "larkspur-heartbeats";
 /// A `Follow` call with this key in its metadata is served even by a member that is catching up, but only
-/// with what is on its own disk (W28). It is for readers that have other sources, such as members in
-/// standby, whom that one may be waiting for.
+/// with what is on its own disk, unless the network keeps fewer copies (W28). It is for readers that have
+/// other sources, such as members in standby, whom that one may be waiting for.
 pub const STANDBY_HEADER: &str = "larkspur-standby";
 /// A `Follow` call with this key in its metadata gets large batches in parts.
 // Shows a batch's progress to a client that cannot see its socket, such as the Python SDK. Off

@@ -20,7 +20,7 @@ use larkspur_proof::{
 use larkspur_store::{Error as StoreError, Reader};
 use tokio::sync::watch;
 
-pub use self::whole::WholeBatches;
+pub use self::whole::{Holders, WholeBatches, until_stored};
 
 /// A kind of base ledger. It owns the files in which a node keeps what it has seen of the ledger.
 pub trait Backend: Sync {

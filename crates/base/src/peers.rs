@@ -1,6 +1,6 @@
 //! Members and followers as sources of batches, at their public URLs.
 
-use std::{collections::BTreeSet, future::ready};
+use std::{collections::BTreeSet, future::ready, sync::Arc};
 
 use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
@@ -8,7 +8,7 @@ use larkspur_api::{
     Channel, Code, MAX_MESSAGE_BYTES, Refusal, STANDBY_HEADER,
     v1::{FollowRequest, follow_request, follow_response::Item, member_client::MemberClient},
 };
-use larkspur_proof::{Committees, Height};
+use larkspur_proof::{Committee, Committees, Height};
 use tokio::task::spawn_blocking;
 
 /// A connection that is closed when it is dropped.
@@ -19,11 +19,15 @@ pub async fn dial(url: String) -> Result<Channel, Refusal> {
     channel.map_err(|error| Refusal::new(Code::Unreachable, error.to_string()))
 }
 
+/// The committee of a batch's epoch, as far as that is known, and then each later one.
+pub fn committees_from(known: &Committees, height: Height) -> &[Arc<Committee>] {
+    &known.all()[known.closings_from(0).partition_point(|it| it.header().height < height)..]
+}
+
 /// The URLs of the members that may hold a batch: those of its epoch and of each later one. A leaver
 /// stays up for as long as it may have the last copy (X13).
 pub fn holders(known: &Committees, height: Height) -> BTreeSet<String> {
-    let own = known.closings_from(0).partition_point(|it| it.header().height < height);
-    let members = known.all()[own..].iter().flat_map(|it| &it.file().members);
+    let members = committees_from(known, height).iter().flat_map(|it| &it.file().members);
     members.map(|member| member.url.clone()).collect()
 }
 

@@ -1,47 +1,99 @@
-//! The one reader of whole batches (W28). A node's store may have only the ids of a batch, or a damaged
-//! copy. This then fetches the batch, so that posting, feeds and look-ups need not know who has it.
+//! The one reader of whole batches (W28). A node's store may have only the ids of some parts of a batch,
+//! or a damaged copy. This then fetches the rest, so that posting, feeds and look-ups need not know who
+//! has it. Callers that want the same batch share one fetch.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
-use futures::StreamExt;
+use futures::{
+    FutureExt, StreamExt,
+    future::{BoxFuture, Shared},
+};
 use larkspur_api::{Code, Refusal, budget::Budget};
-use larkspur_proof::{Batch, CertifiedHeader};
+use larkspur_chain::PartialBatch;
+use larkspur_proof::{Batch, CertifiedHeader, Height};
 use larkspur_store::Reader;
+use parking_lot::Mutex;
 use tokio::{
-    sync::{Mutex, oneshot},
-    time::timeout,
+    sync::{OwnedSemaphorePermit, Semaphore, oneshot},
+    task::spawn_blocking,
+    time::{sleep, timeout},
 };
 
 use crate::Batches;
 
 /// How long all sources together have for one batch. A third of a hundred peers may be silent.
 const FETCH_TIME: Duration = Duration::from_secs(20);
-/// A client that has waited this long is better served by another member.
-const CLIENT_PATIENCE: Duration = Duration::from_secs(2);
-/// What a fetch for a client costs at least, even if it fails. Peers charge as much for serving one.
+/// What a fetch costs at least, even if it fails. Peers charge as much for serving one.
 const LEAST_FETCH_BYTES: usize = 64 << 10;
+/// How many batches are fetched at once for readers, if their epoch has fewer copies. Otherwise it is
+/// one, as a batch is then bare only at a member whose link is too slow.
+const TURNS: u32 = 6;
+/// A batch that has been fetched stays in memory this long, unless later ones need its room.
+const KEPT_TIME: Duration = Duration::from_secs(4);
+const KEPT_BYTES: usize = 128 << 20;
+/// How often a reader looks whether the store has a batch that is already certified.
+const STORE_POLL: Duration = Duration::from_millis(4);
 
-/// A node's own log, and whoever else has its batches. Clones share one turn for clients.
+/// Whoever else has the batches of a node's log. They need not be trusted.
+pub trait Holders: Batches {
+    /// Whether the epoch of this height keeps fewer copies than a quorum. Bare parts are then no sign of
+    /// trouble, and no node may have the whole batch.
+    fn has_fewer_copies(&self, _height: Height) -> bool {
+        false
+    }
+
+    /// The batch of which the node has `own`. It never asks a node that would fetch it in turn.
+    fn complete(&self, own: PartialBatch) -> BoxFuture<'static, Result<Batch, Refusal>> {
+        first_of(self, own.header().height)
+    }
+}
+
+fn first_of(
+    store: &(impl Batches + ?Sized),
+    height: Height,
+) -> BoxFuture<'static, Result<Batch, Refusal>> {
+    let mut copies = store.read(height, 1);
+    async move { copies.next().await.ok_or(Code::NotFound)? }.boxed()
+}
+
+type Fetching = Shared<oneshot::Receiver<Result<Batch, Refusal>>>;
+
+/// A fetch that is under way, or that has lately brought its batch.
+struct Fetch {
+    height: Height,
+    result: Fetching,
+}
+
+impl Fetch {
+    fn bytes(&self) -> Option<usize> {
+        Some(self.result.peek()?.as_ref().ok()?.as_ref().ok()?.data_bytes())
+    }
+}
+
+/// The right to fetch one batch for a reader. It lasts until the budget has paid for that.
+struct Turn(OwnedSemaphorePermit, Budget);
+
+/// A node's own log, and whoever else has its batches. Clones share their fetches.
 #[derive(Clone)]
 pub struct WholeBatches {
     log: Reader,
-    holders: Option<Arc<dyn Batches>>,
-    /// Locked while a batch is fetched for a client, and until the budget has paid for it.
-    client_turn: Arc<Mutex<()>>,
-    /// The last such batch. The next look-up, or a client that has given up waiting, often wants it.
-    last_for_client: Arc<parking_lot::Mutex<Option<Batch>>>,
+    holders: Option<Arc<dyn Holders>>,
+    /// Oldest first. Turns bound how many are under way for readers, and the poster bounds its own.
+    fetches: Arc<Mutex<VecDeque<Fetch>>>,
+    turns: Arc<Semaphore>,
 }
 
 /// A log that is read only from its own disk.
 impl From<Reader> for WholeBatches {
     fn from(log: Reader) -> Self {
-        Self { log, holders: None, client_turn: Arc::default(), last_for_client: Arc::default() }
+        let turns = Arc::new(Semaphore::new(TURNS as usize));
+        Self { log, holders: None, fetches: Arc::default(), turns }
     }
 }
 
 impl WholeBatches {
-    /// `holders` need not be trusted.
-    pub fn new(log: Reader, holders: Arc<dyn Batches>) -> Self {
+    /// A log whose missing payloads come from `holders`.
+    pub fn new(log: Reader, holders: Arc<dyn Holders>) -> Self {
         Self { holders: Some(holders), ..log.into() }
     }
 
@@ -50,45 +102,137 @@ impl WholeBatches {
         &self.log
     }
 
-    /// The whole batch of a header that is in the node's own log. The result has that header's certificate.
-    pub async fn fetch(&self, own: Arc<CertifiedHeader>) -> Result<Batch, Refusal> {
-        let mut copies = self.holders.as_ref().ok_or(Code::NotFound)?.read(own.header.height, 1);
-        let copy = timeout(FETCH_TIME, copies.next()).await.map_err(|_| Code::Unreachable)?;
-        let copy = copy.ok_or(Code::NotFound)??;
-        if *copy.header() != own.header {
-            return Err(Refusal::new(Code::BadData, "a source sent the batch of another header"));
-        }
-        Ok(Batch { certified: own, ..copy })
+    /// See [`Holders::has_fewer_copies`].
+    pub fn has_fewer_copies(&self, height: Height) -> bool {
+        self.holders.as_ref().is_some_and(|it| it.has_fewer_copies(height))
     }
 
-    /// As [`Self::fetch`], but one batch at a time for all clients together, and no faster than `budget`
-    /// allows. The link that brings it may be the one that made this node fall behind.
-    pub async fn fetch_for_client(
-        &self,
-        own: Arc<CertifiedHeader>,
-        budget: Budget,
-    ) -> Result<Batch, Refusal> {
-        let last = || self.last_for_client.lock().clone().filter(|it| *it.header() == own.header);
-        let fetch = async {
-            if let Some(batch) = last() {
-                return Ok(batch);
-            }
-            let turn = self.client_turn.clone().lock_owned().await;
-            if let Some(batch) = last() {
-                return Ok(batch);
-            }
-            let ((answer, answered), reader, own) = (oneshot::channel(), self.clone(), own.clone());
-            // A task of its own, so that a client cannot avoid the cost by hanging up.
-            tokio::spawn(async move {
-                let fetched = reader.fetch(own).await;
-                let bytes = fetched.as_ref().map_or(0, Batch::data_bytes);
-                *reader.last_for_client.lock() = fetched.as_ref().ok().cloned();
-                _ = answer.send(fetched);
-                budget.pay_from_rate(bytes.max(LEAST_FETCH_BYTES)).await;
-                drop(turn);
-            });
-            answered.await.map_err(|_| Code::ShuttingDown)?
-        };
-        timeout(CLIENT_PATIENCE, fetch).await.map_err(|_| Code::Overloaded)?
+    /// The whole batch at a certified height of the node's own log, with the node's own certificate. The
+    /// fetch begins at once, and goes on if the result is dropped.
+    pub fn fetch(&self, height: Height) -> impl Future<Output = Result<Batch, Refusal>> + use<> {
+        result_of(self.begin(height, None))
     }
+
+    /// As [`Self::fetch`], for what can wait: only a few batches at a time, and no faster than `budget`
+    /// allows. The link that brings them also brings the live traffic.
+    pub async fn fetch_in_turn(&self, height: Height, budget: Budget) -> Result<Batch, Refusal> {
+        let begun = find(&self.fetches.lock(), height);
+        if let Some(fetching) = begun {
+            return result_of(fetching).await;
+        }
+        let turns = if self.has_fewer_copies(height) { 1 } else { TURNS };
+        let turn = self.turns.clone().acquire_many_owned(turns).await;
+        let turn = Turn(turn.map_err(|_| Code::ShuttingDown)?, budget);
+        result_of(self.begin(height, Some(turn))).await
+    }
+
+    /// Begins to fetch a batch that a reader will soon want, if a turn is free and nobody waits for one.
+    pub fn read_ahead(&self, height: Height, budget: Budget) {
+        if self.has_fewer_copies(height)
+            && let Ok(turn) = self.turns.clone().try_acquire_owned()
+        {
+            drop(self.begin(height, Some(Turn(turn, budget))));
+        }
+    }
+
+    fn begin(&self, height: Height, turn: Option<Turn>) -> Fetching {
+        let mut fetches = self.fetches.lock();
+        find(&fetches, height).unwrap_or_else(|| {
+            let (answer, answered) = oneshot::channel();
+            let result = answered.shared();
+            fetches.push_back(Fetch { height, result: result.clone() });
+            // A task of its own, so that a client cannot avoid the cost by hanging up.
+            tokio::spawn(self.clone().run(height, turn, answer));
+            result
+        })
+    }
+
+    async fn run(
+        self,
+        height: Height,
+        turn: Option<Turn>,
+        answer: oneshot::Sender<Result<Batch, Refusal>>,
+    ) {
+        let fetched = timeout(FETCH_TIME, self.fetch_now(height)).await;
+        let fetched = fetched.unwrap_or_else(|_| Err(Code::Unreachable.into()));
+        let (is_kept, bytes) = (fetched.is_ok(), fetched.as_ref().map_or(0, |it| it.1));
+        if !is_kept {
+            forget(&self.fetches, height);
+        }
+        _ = answer.send(fetched.map(|it| it.0));
+        self.make_room();
+        // The store must be free to close meanwhile.
+        let Self { fetches, .. } = { self };
+        if let Some(Turn(_permit, budget)) = turn {
+            budget.pay_for_fetch(bytes.max(LEAST_FETCH_BYTES)).await;
+        }
+        if is_kept {
+            sleep(KEPT_TIME).await;
+            forget(&fetches, height);
+        }
+    }
+
+    /// Drops the oldest batches that there is no room for.
+    fn make_room(&self) {
+        let mut fetches = self.fetches.lock();
+        // A result shows only once it has been polled.
+        fetches.iter().for_each(|it| _ = it.result.clone().now_or_never());
+        let mut kept_bytes: usize = fetches.iter().filter_map(Fetch::bytes).sum();
+        fetches.retain(|fetch| {
+            let dropped = fetch.bytes().filter(|_| kept_bytes > KEPT_BYTES);
+            kept_bytes -= dropped.unwrap_or(0);
+            dropped.is_none()
+        });
+    }
+
+    /// Also says about how many bytes came from others.
+    async fn fetch_now(&self, height: Height) -> Result<(Batch, usize), Refusal> {
+        let holders = self.holders.as_ref().ok_or(Code::NotFound)?;
+        until_stored(&self.log, height).await;
+        let log = self.log.clone();
+        let own = spawn_blocking(move || read_own(&log, height)).await;
+        let (certified, partial) = own.map_err(|_| Code::ShuttingDown)??;
+        let own_bytes = partial.as_ref().map_or(0, PartialBatch::data_bytes);
+        let copy = match partial.as_ref().and_then(PartialBatch::to_batch) {
+            Some(whole) => whole,
+            None if let Some(partial) = partial => holders.complete(partial).await?,
+            None => first_of(&**holders, height).await?,
+        };
+        if *copy.header() != certified.header {
+            return Err(Refusal::new(Code::BadData, "a source sent the batch of another header"));
+        }
+        let fetched_bytes = copy.data_bytes().saturating_sub(own_bytes);
+        Ok((Batch { certified, ..copy }, fetched_bytes))
+    }
+}
+
+/// Waits until `log` has reached `height`. A batch is published a moment before its certificate is stored.
+pub async fn until_stored(log: &Reader, height: Height) {
+    while log.heights().is_none_or(|stored| *stored.end() < height) {
+        sleep(STORE_POLL).await;
+    }
+}
+
+/// The header, and the rest unless that is damaged.
+fn read_own(
+    log: &Reader,
+    height: Height,
+) -> Result<(Arc<CertifiedHeader>, Option<PartialBatch>), Refusal> {
+    if let Ok(Some(partial)) = log.partial_batch(height) {
+        return Ok((partial.certified().clone(), Some(partial)));
+    }
+    let unread = |error| Refusal::new(Code::Internal, format!("batch {height}: {error}"));
+    Ok((log.certified_header(height).map_err(unread)?.ok_or(Code::Pruned)?, None))
+}
+
+fn find(fetches: &VecDeque<Fetch>, height: Height) -> Option<Fetching> {
+    fetches.iter().find(|it| it.height == height).map(|it| it.result.clone())
+}
+
+fn forget(fetches: &Mutex<VecDeque<Fetch>>, height: Height) {
+    fetches.lock().retain(|it| it.height != height);
+}
+
+async fn result_of(fetching: Fetching) -> Result<Batch, Refusal> {
+    fetching.await.map_err(|_| Code::ShuttingDown)?
 }

@@ -1,35 +1,46 @@
-//! Serving a batch of which this server's disk has only the ids, or a damaged copy (W28).
+//! Serving a batch of which this server's disk has bare parts, or a damaged copy (W28).
+
+use std::time::Duration;
 
 use larkspur_api::{Code, Refusal, server::Connection};
 use larkspur_proof::{Batch, Height};
+use tokio::time::timeout;
 
 use crate::{Host, log::Log};
+
+/// A client that has waited this long is better served by another member.
+const CLIENT_PATIENCE: Duration = Duration::from_secs(2);
 
 /// Whether a read of the log may have failed for one of those reasons.
 pub(crate) fn may_help(failure: &Refusal) -> bool {
     matches!(failure.code, Code::CatchingUp | Code::Internal)
 }
 
-/// The batch at the height that `locate` finds, from whoever has it, and whatever else `locate` has found.
-/// If there is none to be had, the client is told of the original `failure`, and never that the batch is
-/// pruned or does not exist.
-pub(crate) async fn fetch<T: Send + 'static>(
+/// The batch at `height`, from whoever has it. Meanwhile the batches at the `next` heights may be fetched
+/// too. If it cannot be had, the caller reports its original failure, and never that the batch is pruned
+/// or does not exist.
+pub(crate) async fn fetch(host: &dyn Host, height: Height, next: &[Height]) -> Option<Batch> {
+    // A server that is behind needs its link for catching up.
+    let whole = host.whole_batches().filter(|_| host.behind().is_none())?;
+    let published = host.log().head().height;
+    let next = next.iter().copied().filter(|&next| next <= published);
+    let (fetched, ()) = tokio::join!(
+        biased;
+        timeout(CLIENT_PATIENCE, whole.fetch_in_turn(height, host.budget())),
+        async { next.for_each(|next| whole.read_ahead(next, host.budget())) },
+    );
+    fetched.ok()?.inspect_err(|refusal| tracing::debug!(%refusal, "cannot fetch a batch")).ok()
+}
+
+/// As [`fetch`], for the batch that holds the entry whose running index `locate` finds. It returns that too.
+pub(crate) async fn fetch_entry(
     host: &dyn Host,
     connection: &Connection,
-    locate: impl FnOnce(&Log) -> Result<Option<(Height, T)>, Refusal> + Send + 'static,
-    failure: Refusal,
-) -> Result<(Batch, T), Refusal> {
-    let fetch = async {
-        // A server that is behind needs its link for catching up.
-        let whole = host.whole_batches().filter(|_| host.behind().is_none())?;
-        let own = move |log: &Log| {
-            locate(log)?.map(|(height, more)| Ok((log.certified(height)?, more))).transpose()
-        };
-        let (own, more) = host.log().look_up(connection, own).await.ok()??;
-        let fetched = whole.fetch_for_client(own, host.budget()).await;
-        let batch =
-            fetched.inspect_err(|refusal| tracing::debug!(%refusal, "cannot fetch a batch"));
-        Some((batch.ok()?, more))
+    locate: impl FnOnce(&Log) -> Result<Option<u64>, Refusal> + Send + 'static,
+) -> Option<(Batch, u64)> {
+    let locate = move |log: &Log| {
+        locate(log)?.map(|index| Ok((log.height_of_index(index)?, index))).transpose()
     };
-    fetch.await.ok_or(failure)
+    let (height, index) = host.log().look_up(connection, locate).await.ok()??;
+    Some((fetch(host, height, &[]).await?, index))
 }

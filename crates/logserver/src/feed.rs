@@ -16,6 +16,8 @@ use crate::{Host, elsewhere, encoding::Encoding};
 
 /// How often a feed with nothing to send looks at the server's status.
 const STATUS_PERIOD: Duration = Duration::from_millis(250);
+/// While a feed waits for a batch with bare parts, up to this many of its next ones are fetched too.
+const READ_AHEAD: u64 = 3;
 
 /// The next batch to send.
 #[derive(Clone, Copy)]
@@ -31,7 +33,8 @@ pub enum Cursor {
 pub enum Reader {
     Client,
     /// A member, a follower or a stripe that has other sources. It is served only from this server's own
-    /// disk, or two nodes could ask each other for what neither has.
+    /// disk, or two nodes could ask each other for what neither has. With fewer copies no other source has
+    /// whole batches either, so bare parts are gathered for it, which asks no feed.
     Node,
 }
 
@@ -122,13 +125,12 @@ impl Feed {
 
     async fn read(&mut self, height: Height) -> Result<Bytes, Refusal> {
         let (encoding, connection) = (self.encoding, self.connection.clone());
-        let may_fetch = self.reader == Reader::Client && !encoding.headers_only;
         let failure = match self.read_own(height).await {
-            Err(failure) if may_fetch && elsewhere::may_help(&failure) => failure,
+            Err(failure) if self.may_fetch(height, &failure) => failure,
             read => return read,
         };
-        let locate = move |_: &_| Ok(Some((height, ())));
-        let (batch, ()) = elsewhere::fetch(&*self.host, &connection, locate, failure).await?;
+        let next = Vec::from_iter((1..=READ_AHEAD).map(|nth| height.plus(nth * self.stride)));
+        let batch = elsewhere::fetch(&*self.host, height, &next).await.ok_or(failure)?;
         // The batch may wait for a thread, and clients decide how many do.
         let charge = connection.buffer(batch.data_bytes());
         let encode = self.connection.work(move || {
@@ -139,6 +141,16 @@ impl Feed {
         let encoded = encode.await?;
         self.host.budget().spend(encoded.len()).await;
         Ok(encoded)
+    }
+
+    fn may_fetch(&self, height: Height, failure: &Refusal) -> bool {
+        let has_fewer_copies =
+            self.host.whole_batches().is_some_and(|it| it.has_fewer_copies(height));
+        !self.encoding.headers_only
+            && match self.reader {
+                Reader::Client => elsewhere::may_help(failure),
+                Reader::Node => has_fewer_copies && failure.code == Code::CatchingUp,
+            }
     }
 
     async fn read_own(&mut self, height: Height) -> Result<Bytes, Refusal> {

@@ -1,168 +1,183 @@
-//! Whoever else may have a batch of this member's log (W28): its peers, the ledger and the archives.
-//! Repair and the reader of whole batches both ask here.
-//!
-//! The protocol has no part in it. Requests go straight to a link, and the answers are taken out before
-//! the replica sees them.
+//! Whoever else may have a batch of this member's log, or parts of it (W28): other members, the ledger
+//! and the archives. Repair and the reader of whole batches both ask here.
 
-use std::{ops::Range, sync::Arc, time::Duration};
+mod gather;
+mod public;
+mod requests;
 
-use futures::{StreamExt, TryStreamExt, stream};
-use larkspur_api::Code;
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use futures::{
+    FutureExt, StreamExt, TryStreamExt,
+    future::{BoxFuture, select_ok},
+    stream,
+};
+use larkspur_api::{Code, Refusal};
 use larkspur_base::{
     Batches,
     fetch::{AnyOf, Fetcher, Run},
+    peers,
 };
-use larkspur_proof::{Batch, Committees, Height, MemberId};
-use larkspur_protocol::{Event, Message};
+use larkspur_chain::{HeldBatch, PartialBatch};
+use larkspur_proof::{Batch, CertifiedHeader, Committees, Height};
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
-use tokio::{sync::mpsc, task::spawn_blocking, time::Instant};
+use tokio::{task::spawn_blocking, time::timeout};
+use tokio_util::sync::CancellationToken;
 
-use crate::links::{Frame, Queue};
+use self::{
+    gather::{Demotions, Holder, Members, gather},
+    public::AtUrl,
+    requests::Peer,
+};
+pub use self::{public::router, requests::LinkRequests};
 
 /// If this many peers lack a batch, most have probably pruned it, so the ledger is asked before the rest.
 const PEERS_BEFORE_LEDGER: usize = 2;
-/// A request is forgotten after this long. Until then its answers are expected, even if another source
-/// has been quicker, so that an honest peer is not charged for them (F1).
-const REQUEST_LIFETIME: Duration = Duration::from_secs(30);
+/// How long members have for the bare parts of a batch before the ledger is asked for all of it too.
+const PARTS_BEFORE_LEDGER: Duration = Duration::from_secs(1);
+/// How many batches of a run have their parts gathered at once.
+const GATHERED_AT_ONCE: usize = 4;
 
 /// It outlasts epochs, as the client API does.
 #[derive(Default)]
 pub struct Holders {
     fetcher: Fetcher,
-    epoch: Mutex<Option<Epoch>>,
+    sources: Mutex<Option<Arc<Sources>>>,
 }
 
 /// The sources of one epoch.
-#[derive(Clone)]
 pub struct Epoch {
     pub known: Arc<Committees>,
     /// It has no links in standby.
     pub links: Arc<LinkRequests>,
-    /// The ledger and the archives, and for a batch of an earlier epoch, members' URLs.
+    /// The ledger and the archives.
+    pub settled: Arc<dyn Batches>,
+    /// Those, and for a batch of an earlier epoch, members' feeds.
     pub others: Arc<dyn Batches>,
+}
+
+struct Sources {
+    epoch: Epoch,
+    demotions: Demotions,
+    /// The members of every epoch.
+    by_url: BTreeMap<String, AtUrl>,
 }
 
 impl Holders {
     pub fn enter(&self, epoch: Epoch) {
-        *self.epoch.lock() = Some(epoch);
+        let urls = peers::holders(&epoch.known, Height(0)).into_iter();
+        let by_url = urls.map(|url| (url.clone(), AtUrl::new(url))).collect();
+        let demotions = Demotions::default();
+        *self.sources.lock() = Some(Arc::new(Sources { epoch, demotions, by_url }));
+    }
+}
+
+impl Sources {
+    fn has_fewer_copies(&self, height: Height) -> bool {
+        peers::committees_from(&self.epoch.known, height)[0].has_fewer_copies()
+    }
+
+    /// The members that may have parts of a batch: those that it has a link to, and the others.
+    fn members(&self, height: Height) -> (Members, Members) {
+        let Epoch { known, links, .. } = &self.epoch;
+        let (mut linked, mut urls) = (Members::new(), peers::holders(known, height));
+        for peer in links.linked() {
+            linked.push(Arc::new(Peer(links.clone(), peer)));
+            known.newest().member(peer).into_iter().for_each(|it| _ = urls.remove(&it.url));
+        }
+        let at_url = |url| -> Arc<dyn Holder> { Arc::new(self.by_url[&url].clone()) };
+        (linked, urls.into_iter().map(at_url).collect())
+    }
+
+    /// Members may have pruned the batch, so the ledger is asked too if they fail, or are slow.
+    async fn complete(self: Arc<Self>, own: PartialBatch) -> Result<Batch, Refusal> {
+        let (header, ended) = (own.header().clone(), CancellationToken::new());
+        let from_members = async {
+            let _ending = ended.clone().drop_guard();
+            gather(own, self.members(header.height), &self.demotions).await
+        };
+        let from_ledger = async {
+            _ = timeout(PARTS_BEFORE_LEDGER, ended.cancelled()).await;
+            let copy = self.epoch.settled.read(header.height, 1).next().await;
+            let copy = copy.ok_or(Code::NotFound)??;
+            (*copy.header() == header).then_some(copy).ok_or(Refusal::from(Code::BadData))
+        };
+        Ok(select_ok([from_members.boxed(), from_ledger.boxed()]).await?.0)
+    }
+
+    async fn verify(self: Arc<Self>, certified: Arc<CertifiedHeader>) -> Result<(), Refusal> {
+        let verify = move || certified.verify(self.epoch.known.of(&certified.header)?);
+        let verified = spawn_blocking(verify).await.map_err(|_| Code::ShuttingDown)?;
+        verified.map_err(|_| Code::BadData.into())
+    }
+}
+
+impl larkspur_base::Holders for Holders {
+    fn has_fewer_copies(&self, height: Height) -> bool {
+        self.sources.lock().as_ref().is_some_and(|it| it.has_fewer_copies(height))
+    }
+
+    fn complete(&self, own: PartialBatch) -> BoxFuture<'static, Result<Batch, Refusal>> {
+        let sources = self.sources.lock().clone();
+        async { sources.ok_or(Code::CatchingUp)?.complete(own).await }.boxed()
     }
 }
 
 /// Peers are asked in random order, so that Byzantine members can only delay a read.
 impl Batches for Holders {
     fn read(&self, from: Height, count: u32) -> Run {
-        let Some(Epoch { known, links, others }) = self.epoch.lock().clone() else {
+        let Some(sources) = self.sources.lock().clone() else {
             return stream::iter([Err(Code::CatchingUp.into())]).boxed();
         };
-        let named = |name: String, source: Arc<dyn Batches>| -> (_, Arc<dyn Batches>) {
-            (name, Arc::new(Certified(source, known.clone())))
+        let named = |name: String, peer| -> (_, Arc<dyn Batches>) {
+            (name, Arc::new(Source { all: sources.clone(), peer }))
         };
-        let peer = |peer| named(format!("member {peer}"), Arc::new(Peer(links.clone(), peer)));
-        let mut sources = Vec::from_iter(links.linked().map(peer));
-        sources.shuffle(&mut rand::rng());
-        let others = named("the ledger and any archives".into(), others);
-        sources.insert(PEERS_BEFORE_LEDGER.min(sources.len()), others);
-        AnyOf(self.fetcher.clone(), sources).read(from, count)
+        let links = &sources.epoch.links;
+        let peers = links.linked().map(|peer| Peer(links.clone(), peer));
+        let mut named_sources = Vec::from_iter(peers.map(|peer| named(peer.name(), Some(peer))));
+        named_sources.shuffle(&mut rand::rng());
+        let others = named("the ledger and any archives".into(), None);
+        named_sources.insert(PEERS_BEFORE_LEDGER.min(named_sources.len()), others);
+        AnyOf(self.fetcher.clone(), named_sources).read(from, count)
     }
 }
 
-/// A source whose run ends at a false certificate. It would otherwise hide the next source.
-struct Certified(Arc<dyn Batches>, Arc<Committees>);
+/// One peer, or else [`Epoch::others`].
+#[derive(Clone)]
+struct Source {
+    all: Arc<Sources>,
+    peer: Option<Peer>,
+}
 
-impl Batches for Certified {
+/// A run ends at a false certificate, which would otherwise hide the next source. With fewer copies, a
+/// peer is asked only for bare parts, and the payloads are then gathered from all.
+impl Batches for Source {
     fn read(&self, from: Height, count: u32) -> Run {
-        let (source, known) = (self.0.clone(), self.1.clone());
-        let verify = move |batch: Batch| {
-            let known = known.clone();
-            let check = move || {
-                let verified = known.of(batch.header()).and_then(|it| batch.certified.verify(it));
-                verified.map(|()| batch).map_err(|_| Code::BadData.into())
-            };
-            async { spawn_blocking(check).await.map_err(|_| Code::ShuttingDown)? }
+        let (Self { all, peer }, sources) = (self.clone(), self.all.clone());
+        let ask = async move {
+            let (count_in_run, bare_parts) =
+                (count.try_into().unwrap_or(u8::MAX), all.has_fewer_copies(from));
+            match peer {
+                Some(peer) => peer.batches(from, count_in_run, bare_parts).map(Ok).boxed(),
+                None => all.epoch.others.read(from, count).map_ok(HeldBatch::from).boxed(),
+            }
+        };
+        let make_whole = move |batch: HeldBatch| {
+            let sources = sources.clone();
+            async move {
+                sources.clone().verify(batch.certified().clone()).await?;
+                let certified = batch.certified().clone();
+                match batch {
+                    HeldBatch::Whole(batch) => Ok(batch),
+                    HeldBatch::Partial(it) => {
+                        Ok(Batch { certified, ..sources.complete(it).await? })
+                    }
+                }
+            }
         };
         // A source is asked only once its turn has come.
-        stream::once(async move { source.read(from, count) }).flatten().and_then(verify).boxed()
-    }
-}
-
-struct Peer(Arc<LinkRequests>, MemberId);
-
-impl Batches for Peer {
-    fn read(&self, from: Height, count: u32) -> Run {
-        let mut answers = self.0.ask(self.1, from, count.try_into().unwrap_or(u8::MAX));
-        stream::poll_fn(move |context| answers.poll_recv(context)).map(Ok).boxed()
-    }
-}
-
-struct Request {
-    peer: MemberId,
-    /// The heights still to come, in order. Only these bypass the peer's token bucket.
-    heights: Range<Height>,
-    answers: mpsc::Sender<Batch>,
-    asked: Instant,
-}
-
-/// The requests that are under way on one epoch's links. Their number is bounded, as each reader has one
-/// read open, and asks a further peer only when one has answered or has been silent for a while.
-#[derive(Default)]
-pub struct LinkRequests {
-    /// By member number.
-    queues: Vec<Arc<Queue>>,
-    /// Oldest first, which is the order in which a peer answers.
-    open: Mutex<Vec<Request>>,
-}
-
-impl LinkRequests {
-    pub fn new(queues: Vec<Arc<Queue>>) -> Self {
-        Self { queues, open: Mutex::default() }
-    }
-
-    fn linked(&self) -> impl Iterator<Item = MemberId> {
-        let peers = (0..=u8::MAX).map(MemberId).zip(&self.queues);
-        peers.filter_map(|(peer, queue)| queue.is_open().then_some(peer))
-    }
-
-    fn ask(&self, peer: MemberId, from: Height, count: u8) -> mpsc::Receiver<Batch> {
-        let (answers, received) = mpsc::channel(count.max(1).into());
-        let (heights, mut open) = (from..from.plus(count.into()), self.open.lock());
-        // A peer may drop a request (F4). One that is given up must not take the answers to this one.
-        let is_replaced = |it: &Request| {
-            it.answers.is_closed() && it.peer == peer && heights.contains(&it.heights.start)
-        };
-        open.retain(|it| it.asked.elapsed() < REQUEST_LIFETIME && !is_replaced(it));
-        open.push(Request { peer, heights, answers, asked: Instant::now() });
-        self.queues[peer.index()].push(Frame::of(&Message::BatchesRequest(from, count, false)));
-        received
-    }
-
-    /// Takes an event that answers one of the requests, and gives any other back.
-    pub fn intercept(&self, event: Event) -> Option<Event> {
-        let Event::Message(from, message) = &event else { return Some(event) };
-        let (height, batch) = match message {
-            Message::Batch(batch) => (batch.header().height, Some(batch)),
-            Message::Lacking(height) => (*height, None),
-            _ => return Some(event),
-        };
-        // `Lacking` travels on the other connection, so it can overtake the batches before it.
-        let awaits = |heights: &Range<Height>| match batch {
-            Some(_) => heights.start == height,
-            None => heights.contains(&height),
-        };
-        let mut open = self.open.lock();
-        let Some(request) = open.iter_mut().find(|it| it.peer == *from && awaits(&it.heights))
-        else {
-            return Some(event);
-        };
-        match batch {
-            Some(batch) => {
-                _ = request.answers.try_send(batch.clone());
-                request.heights.start = height.next();
-            }
-            None => request.heights.end = height,
-        }
-        open.retain(|it| !it.heights.is_empty());
-        None
+        stream::once(ask).flatten().map_ok(make_whole).try_buffered(GATHERED_AT_ONCE).boxed()
     }
 }
 

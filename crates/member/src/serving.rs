@@ -1,23 +1,26 @@
 //! Serves batches to a peer that is behind, as fast as its token bucket allows (F4). A Byzantine
 //! member can pretend to be behind.
 
+mod parts;
+
 use std::{sync::Arc, time::Duration};
 
 use larkspur_proof::{Height, MemberId};
 use larkspur_protocol::{Event, Message};
 use larkspur_store::Reader;
 use tokio::{
-    sync::{Semaphore, mpsc},
+    sync::{OwnedSemaphorePermit, Semaphore, mpsc},
     task::spawn_blocking,
     time::{Instant, sleep},
 };
 
+pub use self::parts::{PartsRequest, read_parts};
 use crate::{
     input::Input,
     links::{Frame, Links},
 };
 
-/// A smaller batch counts as this large, as finding it costs more than sending it.
+/// A smaller answer counts as this large, as finding it costs more than sending it.
 const LEAST_SERVED_BYTES: usize = 64 << 10;
 /// A peer is served only while its link has less than this waiting.
 const SERVE_BELOW_BYTES: usize = 1 << 20;
@@ -31,6 +34,7 @@ pub struct Request {
     pub arrived: Instant,
 }
 
+#[derive(Clone)]
 pub struct Server {
     pub peer: MemberId,
     pub reader: Reader,
@@ -41,24 +45,20 @@ pub struct Server {
 impl Server {
     /// Serves the peer's requests, one at a time. A damaged batch counts as lacking, and so does one with
     /// a bare part if the peer needs it whole.
-    pub async fn run(self, mut requests: mpsc::Receiver<Request>) -> Option<()> {
-        let (queue, turn) = (self.links.queue(self.peer), Arc::new(Semaphore::new(1)));
+    pub async fn serve_batches(self, mut requests: mpsc::Receiver<Request>) -> Option<()> {
+        let (queue, turns) = (self.links.queue(self.peer), Arc::new(Semaphore::new(1)));
         loop {
             let Request { from, count, bare_parts, .. } = next_alive(&mut requests).await?;
             for height in (0..count).map(|step| from.plus(step.into())) {
-                // The replica gives this back once it has taken the tokens for the last batch.
-                let turn = turn.clone().acquire_owned().await.ok()?;
-                self.links.gate(self.peer).servable().await;
-                // A whole batch is not read before it can be sent. Bare parts need not wait for bundles.
-                while !bare_parts && queue.waiting_bytes() > SERVE_BELOW_BYTES {
-                    sleep(Duration::from_millis(2)).await;
+                let turn = self.turn(&turns).await?;
+                // Bare parts need not wait for bundles.
+                if !bare_parts {
+                    self.until_payloads_have_room().await;
                 }
                 let reader = self.reader.clone();
                 let read = spawn_blocking(move || read(&reader, height, bare_parts));
                 let batch = read.await.ok().flatten();
-                let bytes = batch.as_ref().map_or(0, Frame::bytes).max(LEAST_SERVED_BYTES);
-                let event = Event::Served(self.peer, bytes);
-                self.inputs.send(Input::holding(turn, event)).await.ok()?;
+                self.charge(turn, batch.as_ref().map_or(0, Frame::bytes)).await?;
                 let Some(batch) = batch else {
                     queue.push(Frame::of(&Message::Lacking(height)));
                     break;
@@ -69,6 +69,26 @@ impl Server {
                 queue.push(batch);
             }
         }
+    }
+
+    /// Waits until the last answer is paid for, and the peer has tokens for another.
+    async fn turn(&self, turns: &Arc<Semaphore>) -> Option<OwnedSemaphorePermit> {
+        let turn = turns.clone().acquire_owned().await.ok()?;
+        self.links.gate(self.peer).servable().await;
+        Some(turn)
+    }
+
+    /// Payloads are not read before they can be sent.
+    async fn until_payloads_have_room(&self) {
+        while self.links.queue(self.peer).waiting_bytes() > SERVE_BELOW_BYTES {
+            sleep(Duration::from_millis(2)).await;
+        }
+    }
+
+    /// The replica gives the turn back once it has taken the tokens.
+    async fn charge(&self, turn: OwnedSemaphorePermit, bytes: usize) -> Option<()> {
+        let event = Event::Served(self.peer, bytes.max(LEAST_SERVED_BYTES));
+        self.inputs.send(Input::holding(turn, event)).await.ok()
     }
 }
 

@@ -14,7 +14,7 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-use super::{Poster, Source, paced, read_own};
+use super::{Poster, Source, paced, read_if_needed};
 use crate::StandIn;
 
 /// A member pauses for n times this between asks, so the ledger gets at most 500 a second.
@@ -93,15 +93,14 @@ impl Unfinished {
     }
 }
 
-/// Returns the first height that this member's own disk cannot give whole, if any. Fetching that would use
-/// the link that has made the member fall behind, and many others have the batch.
+/// Returns the first height that this member cannot give whole, if any.
 async fn post(
     ledger: StandIn,
     source: Arc<impl Source>,
     mut heights: Range<Height>,
 ) -> Result<Option<Height>, Refusal> {
     while !heights.is_empty() {
-        let read = |limit_bytes| read_own(source.clone(), heights.clone(), limit_bytes);
+        let read = |limit_bytes| read_if_needed(&source, heights.clone(), limit_bytes);
         let batches = paced(&ledger, Batch::MAX_BYTES / 2, read).await.unwrap_or_default();
         if batches.is_empty() {
             return Ok(Some(heights.start));

@@ -9,7 +9,7 @@ use std::{
 };
 
 use futures::{StreamExt, stream};
-use larkspur_base::{Batches, WholeBatches, fetch::Run};
+use larkspur_base::{Batches, Holders, WholeBatches, fetch::Run};
 use larkspur_chain::{PartialBatch, Record, Write};
 use larkspur_ledger::poster::{self, Role};
 use larkspur_proof::{fixtures::*, *};
@@ -23,24 +23,41 @@ const BATCHES: u64 = 60;
 /// The whole log, at other members.
 struct Peers {
     log: Vec<Batch>,
+    has_fewer_copies: bool,
     fetches: AtomicU64,
+    /// How many are under way, and the most that ever were.
+    open: Arc<[AtomicU64; 2]>,
+}
+
+impl Holders for Peers {
+    fn has_fewer_copies(&self, _: Height) -> bool {
+        self.has_fewer_copies
+    }
 }
 
 impl Batches for Peers {
     fn read(&self, from: Height, _: u32) -> Run {
         self.fetches.fetch_add(1, SeqCst);
-        stream::iter([Ok(self.log[from.0 as usize - 1].clone())]).boxed()
+        let (batch, open) = (self.log[from.0 as usize - 1].clone(), self.open.clone());
+        let answer = async move {
+            open[1].fetch_max(open[0].fetch_add(1, SeqCst) + 1, SeqCst);
+            tokio::time::sleep(Duration::from_millis(50)).await;
+            open[0].fetch_sub(1, SeqCst);
+            Ok(batch)
+        };
+        stream::once(answer).boxed()
     }
 }
 
-fn peers(ledger: &TestLedger) -> Arc<Peers> {
+fn peers(ledger: &TestLedger, has_fewer_copies: bool) -> Arc<Peers> {
     let mut log = ledger.fixture.log();
     let batch = |height| {
         let transaction = ledger.draft(&[0; 64]).sign(&ledger.fixture.sender);
         let entries = in_bundles(Entries::new(vec![transaction], Vec::new()), &["1"]);
         log.append_with(height, entries, |_| ())
     };
-    Arc::new(Peers { log: (1..=BATCHES).map(batch).collect(), fetches: 0.into() })
+    let (log, (fetches, open)) = ((1..=BATCHES).map(batch).collect(), Default::default());
+    Arc::new(Peers { log, has_fewer_copies, fetches, open })
 }
 
 /// A member's store, in which the batches of some heights are bare.
@@ -64,7 +81,7 @@ async fn until_all_is_posted(ledger: &TestLedger) {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_member_that_takes_over_fetches_what_it_has_only_bare() {
     let ledger = TestLedger::with(Fixture::new(4), Duration::from_secs(1));
-    let peers = peers(&ledger);
+    let peers = peers(&ledger, false);
     let (store, _dir) = store(&ledger, &peers.log, |height| height % 5 != 0);
     let log = WholeBatches::new(store.reader.clone(), peers.clone());
     tokio::select! {
@@ -72,16 +89,15 @@ async fn a_member_that_takes_over_fetches_what_it_has_only_bare() {
         () = until_all_is_posted(&ledger) => {}
     }
     assert_eq!(peers.fetches.load(SeqCst), BATCHES * 4 / 5);
+    assert!((2..=8).contains(&peers.open[1].load(SeqCst)), "it reads ahead, within a bound");
 }
 
-/// Each batch is whole at only f+1 members, and every assignment has heights that its member lacks.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn members_decline_what_they_have_only_bare_and_fetch_nothing() {
+/// Returns how many batches were fetched, and how many assignments declined.
+async fn post_as_assigned(has_fewer_copies: bool, is_bare: fn(u8, u64) -> bool) -> (u64, u64) {
     let mut ledger = TestLedger::with(Fixture::new(4), Duration::from_secs(1));
     ledger.always_assigns = true;
     ledger.restart();
-    let peers = peers(&ledger);
-    let is_bare = |member: u8, height: u64| (height / 3 + u64::from(member)) % 4 < 2;
+    let peers = peers(&ledger, has_fewer_copies);
     let stores = [0, 1, 2, 3].map(|it| (it, store(&ledger, &peers.log, |at| is_bare(it, at))));
     let posters = stores.iter().map(|(member, (store, _))| {
         let key = SecretKey::from_seed(&Fixture::seed(*member));
@@ -93,6 +109,19 @@ async fn members_decline_what_they_have_only_bare_and_fetch_nothing() {
         _ = futures::future::join_all(posters) => unreachable!(),
         () = until_all_is_posted(&ledger) => {}
     }
-    assert_eq!(peers.fetches.load(SeqCst), 0);
-    assert!(ledger.metric("declined_assignments_total").await > 0);
+    (peers.fetches.load(SeqCst), ledger.metric("declined_assignments_total").await)
+}
+
+/// Each batch is whole at only f+1 members, and every assignment has heights that its member lacks.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn members_decline_what_they_have_only_bare_and_fetch_nothing() {
+    let is_bare = |member: u8, height: u64| (height / 3 + u64::from(member)) % 4 < 2;
+    let (fetches, declines) = post_as_assigned(false, is_bare).await;
+    assert!(fetches == 0 && declines > 0, "{fetches} and {declines}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn with_fewer_copies_members_gather_what_they_are_assigned() {
+    let (fetches, declines) = post_as_assigned(true, |_, _| true).await;
+    assert!(fetches >= BATCHES && declines == 0, "{fetches} and {declines}");
 }

@@ -1,7 +1,9 @@
-use larkspur_proof::fixtures::Fixture;
+use larkspur_proof::{MemberId, fixtures::Fixture};
+use larkspur_protocol::{Event, Message};
 use tokio::time::sleep;
 
 use super::*;
+use crate::links::Queue;
 
 /// What a peer does with every request.
 #[derive(Clone, Copy)]
@@ -31,6 +33,16 @@ fn links(peers: usize) -> Arc<LinkRequests> {
     LinkRequests::new(queues).into()
 }
 
+/// Asks a peer for the first batches of the log.
+fn whole_batches(
+    links: &Arc<LinkRequests>,
+    peer: u8,
+    count: u8,
+) -> stream::BoxStream<'static, Batch> {
+    let batches = Peer(links.clone(), MemberId(peer)).batches(Height(1), count, false);
+    batches.map(|batch| batch.whole().unwrap().clone()).boxed()
+}
+
 fn from(peer: u8, message: Message) -> Event {
     Event::Message(MemberId(peer), message)
 }
@@ -39,10 +51,12 @@ fn from(peer: u8, message: Message) -> Event {
 async fn finds(peers: &[Conduct], is_settled: bool) -> bool {
     let (fixture, links, holders) = (Fixture::new(4), links(peers.len()), Holders::default());
     let log = log(&fixture);
-    let others = Arc::new(Ledger(if is_settled { log.clone() } else { Vec::new() }));
+    let others: Arc<dyn Batches> =
+        Arc::new(Ledger(if is_settled { log.clone() } else { Vec::new() }));
     holders.enter(Epoch {
         known: Arc::new(fixture.committee.into()),
         links: links.clone(),
+        settled: others.clone(),
         others,
     });
     let mut forged = log[1].clone();
@@ -50,7 +64,7 @@ async fn finds(peers: &[Conduct], is_settled: bool) -> bool {
     let answer = async {
         loop {
             sleep(Duration::from_millis(50)).await;
-            let asked = Vec::from_iter(links.open.lock().iter().map(|it| it.peer));
+            let asked = Vec::from_iter(links.linked().filter(|&peer| links.awaits(peer)));
             for peer in asked {
                 let message = match peers[peer.index()] {
                     Conduct::Serves => Message::Batch(log[1].clone()),
@@ -81,23 +95,23 @@ async fn one_peer_of_thirty_or_the_ledger_is_enough() {
 #[tokio::test(start_paused = true)]
 async fn a_run_ends_where_its_peer_says_even_if_that_overtakes_the_batches() {
     let (links, log) = (links(2), log(&Fixture::new(4)));
-    let run = Peer(links.clone(), MemberId(1)).read(Height(1), 3);
+    let run = whole_batches(&links, 1, 3);
     let batch = |nth: usize| Message::Batch(log[nth].clone());
     assert!(links.intercept(from(0, batch(0))).is_some(), "another peer's is for the replica");
     assert!(links.intercept(from(1, batch(1))).is_some(), "so is one that is out of order");
     for message in [Message::Lacking(Height(3)), batch(0), batch(1)] {
         assert!(links.intercept(from(1, message)).is_none());
     }
-    assert_eq!(run.try_collect::<Vec<_>>().await.unwrap(), log[..2]);
+    assert_eq!(run.collect::<Vec<_>>().await, log[..2]);
     assert!(links.intercept(from(1, batch(2))).is_some(), "a request pays for each height once");
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_request_that_was_dropped_does_not_take_the_answer_to_the_next() {
     let (links, log) = (links(1), log(&Fixture::new(4)));
-    let ask = || Peer(links.clone(), MemberId(0)).read(Height(1), 1);
+    let ask = || whole_batches(&links, 0, 1);
     drop(ask());
     let run = ask();
     assert!(links.intercept(from(0, Message::Batch(log[0].clone()))).is_none());
-    assert_eq!(run.try_collect::<Vec<_>>().await.unwrap(), log[..1]);
+    assert_eq!(run.collect::<Vec<_>>().await, log[..1]);
 }

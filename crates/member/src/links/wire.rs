@@ -22,7 +22,8 @@ pub enum Class {
 impl Class {
     /// The class of a message whose encoding is this long.
     pub fn of(message: &Message, bytes: usize) -> Self {
-        let is_bulk = matches!(message, Message::Batch(_)) || bytes > Message::MAX_CONTROL_BYTES;
+        let is_bulk = matches!(message, Message::Batch(_) | Message::Part(..))
+            || bytes > Message::MAX_CONTROL_BYTES;
         if is_bulk { Self::Bulk } else { Self::Urgent }
     }
 }

@@ -138,6 +138,7 @@ impl Member<'_> {
         let shutter = CancellationToken::new();
         let gateway::Routes { public, admin, .. } = plans.routes();
         let public = public.merge(crate::handover::router(&epochs, base.ledger.clone()));
+        let public = public.merge(crate::holders::router(reader.clone(), budget.clone()));
         let holders = Arc::new(Holders::default());
         let whole = WholeBatches::new(reader.clone(), holders.clone());
         let gateway = Arc::new(Gateway::start(gateway::Context {
@@ -309,6 +310,7 @@ impl Process<'_> {
             committees: known,
             config: self.member.config,
             base: Base { batches: Arc::new(self.feeds(known)), ..self.base.clone() },
+            settled: &self.base.batches,
             archives: &self.member.archives,
             witness,
             reader: &self.reader,

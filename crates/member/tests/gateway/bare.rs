@@ -3,7 +3,7 @@
 use std::{
     sync::{
         Arc,
-        atomic::{AtomicUsize, Ordering::SeqCst},
+        atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst},
     },
     time::{Duration, Instant},
 };
@@ -14,7 +14,7 @@ use larkspur_api::{
     budget::Budget,
     v1::{follow_request::From, follow_response::Item, lookup_request::By},
 };
-use larkspur_base::{Batches, WholeBatches, fetch::Run, peers};
+use larkspur_base::{Batches, Holders, WholeBatches, fetch::Run, peers};
 use larkspur_chain::{PartialBatch, Record};
 use larkspur_proof::{Batch, Entries, Height, codec::Codec, fixtures::in_bundles};
 use tokio::time::{sleep, timeout};
@@ -30,9 +30,16 @@ const BATCHES: u64 = 30;
 #[derive(Default)]
 struct Others {
     log: parking_lot::Mutex<Vec<Batch>>,
+    has_fewer_copies: AtomicBool,
     fetches: AtomicUsize,
     /// How many are under way, and the most that ever were.
     open: Arc<[AtomicUsize; 2]>,
+}
+
+impl Holders for Others {
+    fn has_fewer_copies(&self, _: Height) -> bool {
+        self.has_fewer_copies.load(SeqCst)
+    }
 }
 
 impl Batches for Others {
@@ -86,6 +93,22 @@ async fn four_readers_get_the_whole_log_while_one_batch_is_fetched_at_a_time() {
     join_all([1, 1, 9, 17].map(read)).await;
     assert_eq!(others.open[1].load(SeqCst), 1);
     assert_eq!(rig.store.writer.repairer().missing_batches(), 0, "a bare part is not damage");
+}
+
+#[tokio::test]
+async fn with_fewer_copies_feeds_read_ahead_and_share_each_fetch_even_for_other_nodes() {
+    let (rig, log, others) = start();
+    others.has_fewer_copies.store(true, SeqCst);
+    let read = async |from: u64| {
+        let channel = peers::dial(format!("http://{}", rig.gateway.api_address())).await.unwrap();
+        let mut feed = peers::feed(channel, Some(Height(from))).await.unwrap().boxed();
+        for batch in &log[from as usize - 1..] {
+            assert_eq!(feed.try_next().await, Ok(Some(batch.to_bytes().into())));
+        }
+    };
+    join_all([1, 1, 1].map(read)).await;
+    assert!((2..=6).contains(&others.open[1].load(SeqCst)));
+    assert_eq!(others.fetches.load(SeqCst), 20, "each bare batch is fetched once");
 }
 
 #[tokio::test]

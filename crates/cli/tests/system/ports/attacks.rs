@@ -70,7 +70,9 @@ impl Attack {
 
 pub fn against(server: Server, network: &Network) -> Vec<Attack> {
     let own = match server {
-        Server::Member => [of_the_log(network), of_a_member(network), handover()].concat(),
+        Server::Member => {
+            [of_the_log(network), of_a_member(network), handover(), holder(network)].concat()
+        }
         Server::Follower => [of_the_log(network), of_a_follower(network)].concat(),
         Server::Ledger => [of_the_ledger(network), of_the_settled_log(network)].concat(),
         Server::FollowerAsLedger => [read_only(), of_the_settled_log(network), handover()].concat(),
@@ -113,6 +115,18 @@ fn handover() -> Vec<Attack> {
     vec![
         Attack::new(Kind::Served, "only a question", offer(0)),
         Attack::new(Kind::Garbage, "not a closing proof", offer(100_000)),
+    ]
+}
+
+fn holder(network: &Network) -> Vec<Attack> {
+    let parts = |numbers| {
+        let request =
+            v1::PartsRequest { height: network.large.certified.header().height.0, numbers };
+        Request::grpc("/larkspur.v1.Holder/Parts", &request)
+    };
+    vec![
+        Attack::new(Kind::Served, "only a question", parts(Vec::new())),
+        Attack::new(Kind::Unread, "all of a large batch", parts((0..1_000).collect())),
     ]
 }
 

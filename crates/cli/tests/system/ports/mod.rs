@@ -20,7 +20,8 @@ use crate::stage::{BINARY, cores, within};
 
 /// A light client can be done before an attack has built up.
 const LEAST_ATTACK: Duration = Duration::from_millis(500);
-const PROTOS: [&str; 4] = [
+const PROTOS: [&str; 5] = [
+    include_str!("../../../../api/proto/larkspur/v1/holder.proto"),
     include_str!("../../../../api/proto/larkspur/v1/follower.proto"),
     include_str!("../../../../api/proto/larkspur/v1/epochs.proto"),
     include_str!("../../../../api/proto/larkspur/v1/member.proto"),
