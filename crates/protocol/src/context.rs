@@ -118,6 +118,12 @@ impl Context {
         self.peers.is_working(peer, self.clock.now_ms)
     }
 
+    /// The members that are working, and not frozen (T9).
+    pub fn responsive(&self) -> MemberSet {
+        let working = self.committee.ids().filter(|&it| self.is_working(it));
+        MemberSet::from_iter(working).difference(self.peers.frozen)
+    }
+
     /// What disks as slow as this member's would add to a commit: two syncs, each behind another.
     /// Timers allow for it, as a view change would only make members write the same bundles again.
     pub fn disk_delay_ms(&self) -> u64 {

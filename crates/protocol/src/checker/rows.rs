@@ -3,11 +3,13 @@
 //! A lane's *row* is its own member and then the members after it, by number, without those that are
 //! not working. It depends on no block, so a member knows its part when a bundle arrives. Only a lane
 //! that dominates a block has a row that turns with the height, or its few checkers would set its rate.
+//!
+//! With fewer copies, a row begins with the lane's holders, in the order in which its member names them.
 
 use larkspur_chain::{Block, Load};
 use larkspur_proof::{Height, MemberId, MemberSet};
 
-use crate::context::Context;
+use crate::{context::Context, mempool::Mempool};
 
 /// The members who were not asked to check a lane step in for it in this many groups (K3).
 pub const RESERVES: usize = 3;
@@ -37,10 +39,34 @@ impl Dominant {
     }
 }
 
+/// As much of one lane's row as this member needs.
+#[derive(Clone, Copy)]
+struct Row {
+    holders: MemberSet,
+    /// The members that come before this one, whether or not they are working.
+    ahead: MemberSet,
+}
+
+impl Row {
+    fn new(me: MemberId, all: MemberSet, lane: MemberId, appointed: Option<&[MemberId]>) -> Self {
+        let below = |member: MemberId| (1 << member.0) - 1;
+        let between = below(lane) ^ below(me);
+        let by_number = all.intersection(MemberSet(if lane <= me { between } else { !between }));
+        let Some(appointed) = appointed else { return Self { holders: all, ahead: by_number } };
+        let holders = MemberSet::from_iter(appointed.iter().copied());
+        let ahead = match holders.contains(me) {
+            true => appointed.iter().copied().take_while(|&it| it != me).collect(),
+            false => holders.union(by_number),
+        };
+        Self { holders, ahead }
+    }
+}
+
 /// This member's view of the rows, for one step.
 pub struct Rows {
     me: MemberId,
-    size: usize,
+    /// By lane.
+    rows: Vec<Row>,
     max_faulty: usize,
     working: MemberSet,
     relieved: MemberSet,
@@ -54,11 +80,12 @@ impl Rows {
     /// whose votes come first then has f+1 of them, and no verdict waits for a more distant member.
     ///
     /// A member that `is_busy` is no spare, and takes those lanes up again as soon as it is not.
-    pub fn new(cx: &Context, is_busy: bool) -> Self {
+    pub fn new(cx: &Context, mempool: &Mempool, is_busy: bool) -> Self {
         let (size, max_faulty, quorum) =
             (cx.committee.size(), cx.committee.max_faulty(), cx.committee.quorum());
-        let is_working = |&it: &MemberId| cx.is_working(it) && !cx.peers.frozen.contains(it);
-        let working: MemberSet = cx.committee.ids().filter(is_working).collect();
+        let (all, working) = (cx.committee.ids().collect(), cx.responsive());
+        let row = |lane| Row::new(cx.me, all, lane, mempool.appointed(lane));
+        let rows = cx.committee.ids().map(row).collect();
         let (needed, is_high) = (max_faulty + 1, cx.is_load_high());
         let spare = match is_high || cx.pace.is_short_of_cpu() {
             true => LEAST_SPARE,
@@ -68,23 +95,27 @@ impl Rows {
             size.min(needed.saturating_add(cx.tuning.spare_checkers.unwrap_or(spare)));
         let checkers = if is_busy { needed } else { with_spares };
         let relieved = if is_high { cx.relief.relieved(working) } else { MemberSet::default() };
-        Self { me: cx.me, size, max_faulty, working, relieved, checkers, with_spares }
+        Self { me: cx.me, rows, max_faulty, working, relieved, checkers, with_spares }
     }
 
-    /// The lanes that this member checks without waiting for others.
+    /// The lanes that this member checks without waiting for others. If it is relieved, those are only
+    /// the ones that have too few other holders for a verdict.
     pub fn assigned(&self, dominant: Dominant) -> MemberSet {
-        match self.relieved.contains(self.me) {
-            true => MemberSet::default(),
-            false => {
-                self.lanes(MemberSet(self.working.0 & !self.relieved.0), self.checkers, dominant)
-            }
+        let unrelieved = self.working.difference(self.relieved);
+        if !self.relieved.contains(self.me) {
+            return self.lanes(unrelieved, self.checkers, dominant);
         }
+        let is_needed = |Row { holders, ahead }: &Row| {
+            let before = holders.intersection(unrelieved).union(ahead.intersection(self.relieved));
+            holders.contains(self.me) && before.len() <= self.max_faulty
+        };
+        (0..).map(MemberId).zip(&self.rows).filter(|it| is_needed(it.1)).map(|it| it.0).collect()
     }
 
     /// The lanes that it checks once so many groups of `reserves` have been called. With all of them,
     /// that is every lane.
     pub fn called(&self, reserves: usize, dominant: Dominant) -> MemberSet {
-        let group = (self.size - self.with_spares).div_ceil(RESERVES);
+        let group = (self.rows.len() - self.with_spares).div_ceil(RESERVES);
         self.lanes(self.working, self.with_spares + reserves * group, dominant)
     }
 
@@ -95,25 +126,25 @@ impl Rows {
 
     /// The lanes in whose rows fewer than `checkers` of the `counted` members come before this one.
     fn lanes(&self, counted: MemberSet, checkers: usize, dominant: Dominant) -> MemberSet {
-        let Self { me, size, .. } = *self;
-        let id = |index: usize| MemberId((index % size) as u8);
-        let mut before = 0;
-        let is_near = |&lane: &MemberId| {
-            before += usize::from(lane != me && counted.contains(lane));
-            before < checkers
+        let is_near = |&(lane, row): &(MemberId, &Row)| {
+            let turns = dominant.lanes.contains(lane) && row.holders.contains(self.me);
+            let ahead = match turns {
+                true => self.ahead_at(dominant.height, lane).intersection(row.holders),
+                false => row.ahead,
+            };
+            ahead.intersection(counted).len() < checkers
         };
-        let fixed = (0..size).map(|steps| id(me.index() + size - steps)).take_while(is_near);
+        (0..).map(MemberId).zip(&self.rows).filter(is_near).map(|(lane, _)| lane).collect()
+    }
 
-        // Each height's checkers begin where the last one's ended, so the lane loads all members alike.
-        let others = size.max(2) - 1;
-        let first = (dominant.height.0 % others as u64) as usize * self.max_faulty;
-        let is_near = |&lane: &MemberId| {
-            let rest = (first..first + others).map(|nth| id(lane.index() + 1 + nth % others));
-            let before = [lane].into_iter().chain(rest).take_while(|&it| it != me);
-            before.filter(|&it| counted.contains(it)).count() < checkers
-        };
-        let turning = dominant.lanes.iter().filter(is_near);
-        fixed.filter(|&lane| !dominant.lanes.contains(lane)).chain(turning).collect()
+    /// The members before this one in a row that turns. Each height's checkers begin where the last
+    /// one's ended, so the lane loads all members alike.
+    fn ahead_at(&self, height: Height, lane: MemberId) -> MemberSet {
+        let (size, others) = (self.rows.len(), self.rows.len().max(2) - 1);
+        let first = (height.0 % others as u64) as usize * self.max_faulty;
+        let id = |nth: usize| MemberId(((lane.index() + 1 + nth % others) % size) as u8);
+        let row = [lane].into_iter().chain((first..first + others).map(id));
+        row.take_while(|&it| it != self.me).collect()
     }
 }
 
@@ -126,7 +157,8 @@ mod tests {
     /// The lanes of one of 31 members, with twelve checkers for each lane.
     fn lanes(me: MemberId, working: MemberSet, dominant: Dominant) -> MemberSet {
         let (relieved, checkers, with_spares) = (MemberSet::default(), 12, 12);
-        Rows { me, size: 31, max_faulty: 10, working, relieved, checkers, with_spares }
+        let rows = ALL.iter().map(|lane| Row::new(me, ALL, lane, None)).collect();
+        Rows { me, rows, max_faulty: 10, working, relieved, checkers, with_spares }
             .assigned(dominant)
     }
 

@@ -94,7 +94,6 @@ impl Dispersal {
 
 impl Mempool {
     /// The holders that a lane's member last named, in its order (H2). With `None`, everyone is one.
-    #[expect(dead_code, reason = "checks do not follow holders yet")]
     pub fn appointed(&self, lane: MemberId) -> Option<&[MemberId]> {
         self.holders.appointed(lane)
     }

@@ -79,7 +79,6 @@ impl Mempool {
     }
 
     /// The same for a manifest.
-    #[expect(dead_code, reason = "the fetcher does not ask for manifests yet")]
     pub fn on_fetched_manifest(&mut self, cx: &Context, manifest: &Arc<Manifest>) {
         if cx.takes_manifests() {
             self.keep_fetched(cx, &Received::Manifest(manifest.clone()));

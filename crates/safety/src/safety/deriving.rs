@@ -42,11 +42,6 @@ impl Safety {
         self.verdicts.undecided_lanes(id, self.tree.get(&id).expect("it is in the tree"))
     }
 
-    /// The lanes of a block that are known to be good, by this member's checks or by others' claims.
-    pub fn known_good_lanes(&self, id: BlockId) -> MemberSet {
-        self.tree.get(&id).map_or_else(MemberSet::default, |it| self.verdicts.known_good(id, it))
-    }
-
     /// Gives an early share to each batch ahead of the log that may have one (C7, C8).
     pub fn sign_early(&mut self) -> Result<(), Halt> {
         self.unless_halted(|safety| {

@@ -40,6 +40,11 @@ impl Safety {
         self.stored.of(block)
     }
 
+    /// The members that say that they have stored one lane of a block.
+    pub fn holders_of(&self, block: BlockId, lane: MemberId) -> MemberSet {
+        self.stored.of(block).filter(|(_, lanes)| lanes.contains(lane)).map(|it| it.0).collect()
+    }
+
     /// The lanes of a block that this member has not stored, and too few others have.
     pub fn lanes_short_of_copies(&self, id: BlockId) -> MemberSet {
         let unstored = self.tree.get(&id).map_or_else(MemberSet::default, Node::unstored_lanes);
@@ -114,6 +119,10 @@ impl Safety {
             if self.can_release_a_vote(counts_claims) {
                 released.extend(self.withheld.votes.pop_front().map(|(_, vote)| vote));
                 self.withheld.last_released = Some(ballot.block);
+                if let Some(node) = self.tree.get_mut(&ballot.block) {
+                    let good = self.verdicts.known_good(ballot.block, node);
+                    node.trusted_lanes = good.intersection(node.unstored_lanes());
+                }
             } else if ballot.view < self.view() {
                 self.withheld.drop_through(ballot.view);
             } else {
