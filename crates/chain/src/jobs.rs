@@ -86,6 +86,15 @@ impl Indexed {
         &self.derived
     }
 
+    /// Marks the batch as owed (R23) if it has a bare part, and says whether it has.
+    pub fn mark_owed(&mut self) -> bool {
+        let HeldEntries::Partial(entries) = Arc::make_mut(&mut self.batch.entries) else {
+            return false;
+        };
+        Arc::make_mut(entries).mark_owed();
+        true
+    }
+
     /// The batch with the transactions that are here, and where those are on the disk.
     pub fn into_batch(self) -> (UncertifiedBatch<HeldEntries>, Source) {
         (self.batch, self.source)

@@ -69,6 +69,16 @@ impl PartialBatch {
         self.slots.bare()
     }
 
+    /// See [`PartialEntries::is_owed`].
+    pub fn is_owed(&self) -> bool {
+        self.slots.is_owed()
+    }
+
+    /// See [`PartialEntries::mark_owed`].
+    pub fn mark_owed(&mut self) {
+        self.slots.mark_owed();
+    }
+
     /// See [`PartialEntries::leading`].
     pub fn leading(&self) -> &[Transaction] {
         self.slots.leading()

@@ -40,6 +40,7 @@ pub struct PartialEntries {
     leading: Arc<Vec<Transaction>>,
     /// Each part's slots, and its payload if that is here.
     parts: Vec<(Range<usize>, Option<Checked>)>,
+    is_owed: bool,
 }
 
 impl PartialEntries {
@@ -51,7 +52,7 @@ impl PartialEntries {
             (slots.clone(), None)
         });
         let parts = bare.collect();
-        Self { entries, leading: leading.into(), parts }
+        Self { entries, leading: leading.into(), parts, is_owed: false }
     }
 
     /// The same from untrusted pieces, which it checks against the header. `others` are the ids of the
@@ -91,6 +92,17 @@ impl PartialEntries {
     pub(crate) fn fill_derived(&mut self, number: usize, bundle: &Bundle) {
         let bare = &self.entries.parts().expect("it has this part")[number];
         self.parts[number].1 = Some(select(bundle, bare));
+    }
+
+    /// Owed batches (R23): whether this member may have promised to keep a part that is bare, and then
+    /// lost it with its disk. The mark is stored, and never sent.
+    pub fn is_owed(&self) -> bool {
+        self.is_owed
+    }
+
+    /// Sets that mark.
+    pub fn mark_owed(&mut self) {
+        self.is_owed = true;
     }
 
     /// The ids of all its slots, and their tree.

@@ -30,9 +30,9 @@ pub fn is_caught_up(cx: &Context, safety: &Safety) -> bool {
         && !is_behind_by(safety, BEHIND_BATCHES + distance_batches(cx))
 }
 
-/// Bare parts (R21): whether the member fetches only the ids of the batches that it lacks.
+/// Bare parts (R21): whether the load lets the member fetch only the ids of the batches that it lacks.
 pub fn takes_bare_parts(cx: &Context, safety: &Safety) -> bool {
-    cx.log_rate.is_high() && safety.may_adopt_bare_parts()
+    cx.log_rate.is_high() && safety.may_adopt_bare_parts(safety.log().certified_height().next())
 }
 
 /// Whether it has caught up and may sign.

@@ -147,9 +147,9 @@ impl Standby {
             Wanted::Newest => {
                 self.signer.set_floor(height.max(self.disk.floor));
                 self.start = LogStart::Searching(StartSearch::new(height));
-                self.start.probe(&self.committees, batch);
+                self.start.probe(&self.committees, &Batch::clone(batch).into());
             }
-            Wanted::Probe(wanted) if wanted == height => self.start.probe(&self.committees, batch),
+            Wanted::Probe(wanted) if wanted == height => self.start.probe(&self.committees, &Batch::clone(batch).into()),
             Wanted::From(wanted) if wanted == height => return self.adopt(batch),
             _ => {}
         }

@@ -94,6 +94,9 @@ impl Log {
         for part in self.held(&at.batch, &metadata)?.parts.iter().flatten() {
             batch.fill(part).map_err(|error| self.damaged(error))?;
         }
+        if at.batch.info.is_owed {
+            batch.mark_owed();
+        }
         Ok(batch)
     }
 
@@ -112,6 +115,9 @@ impl Log {
             ((metadata.voids.clone(), Some(parts)), ids.iter().skip(leading.len()));
         let entries = PartialEntries::checked(header, front, leading, others.copied());
         let mut entries = entries.map_err(|error| self.damaged(error))?;
+        if batch.info.is_owed {
+            entries.mark_owed();
+        }
         let filled = held.parts.iter().flatten().try_for_each(|part| entries.fill(part));
         filled.map(|()| entries).map_err(|error| self.damaged(error))
     }

@@ -62,14 +62,37 @@ pub struct BatchInfo {
     pub count: u32,
     /// 0 if the batch is empty.
     pub last_expiry_ms: u64,
+    /// Whether the batch was owed when it was written (W29).
+    pub is_owed: bool,
 }
 
-codec_of_fields!(BatchInfo { height, log_time_ms, first, first_index, count, last_expiry_ms });
+/// The mark is the highest bit of the count, which no batch reaches. So every index of the batch has it,
+/// and those of earlier versions keep their layout.
+const OWED_BIT: u32 = 1 << 31;
+
+impl Codec for BatchInfo {
+    fn write(&self, out: &mut Vec<u8>) {
+        self.height.write(out);
+        self.log_time_ms.write(out);
+        self.first.write(out);
+        self.first_index.write(out);
+        (self.count | if self.is_owed { OWED_BIT } else { 0 }).write(out);
+        self.last_expiry_ms.write(out);
+    }
+
+    fn read(input: &mut Bytes) -> Result<Self, Error> {
+        let (height, log_time_ms) = (Codec::read(input)?, Codec::read(input)?);
+        let (first, first_index) = (Codec::read(input)?, Codec::read(input)?);
+        let (marked, last_expiry_ms) = (u32::read(input)?, Codec::read(input)?);
+        let (count, is_owed) = (marked & !OWED_BIT, marked & OWED_BIT != 0);
+        Ok(Self { height, log_time_ms, first, first_index, count, last_expiry_ms, is_owed })
+    }
+}
 
 impl BatchInfo {
     pub fn new(header: &Header, last_expiry_ms: u64) -> Self {
         let Header { height, log_time_ms, first, first_index, count, .. } = *header;
-        Self { height, log_time_ms, first, first_index, count, last_expiry_ms }
+        Self { height, log_time_ms, first, first_index, count, last_expiry_ms, is_owed: false }
     }
 
     pub fn end_index(&self) -> u64 {

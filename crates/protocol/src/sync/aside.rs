@@ -59,7 +59,7 @@ impl Aside {
         self.since_ms.is_some()
     }
 
-    /// The log has taken a batch with no bare part.
+    /// The log has taken a batch that the member derived, or got whole.
     pub fn on_whole_batch(&mut self, height: Height) {
         self.excused = self.excused.max(height);
     }
@@ -126,8 +126,11 @@ impl Aside {
             id.height <= safety.awaited_height() && safety.tree().state(id).is_some()
         });
         let lacking = certified.flat_map(|(_, node)| {
-            let places = node.contents().empty_places().into_iter();
-            places.map(|place| node.block().bundles[place].lane)
+            let places = match cx.committee.has_fewer_copies() {
+                true => node.contents().places_without_manifests(),
+                false => node.contents().empty_places(),
+            };
+            places.into_iter().map(|place| node.block().bundles[place].lane)
         });
         MemberSet::from_iter(lacking).len() > cx.committee.max_faulty()
     }

@@ -11,6 +11,9 @@ use larkspur_chain::Load;
 const SPAN_MS: u64 = 500;
 /// A high rate is remembered for this much log time, so that it outlasts a few failed views.
 const MEMORY_MS: u64 = 10_000;
+/// The size that a transaction is taken to have until one has been seen. With fewer copies a member may
+/// catch up from ids alone, and must then know that the load is high before it is sent any bundle.
+const ORDINARY_BYTES: usize = 382;
 
 pub struct LogRate {
     /// What the batches of one span hold at the least rate that counts as high.
@@ -26,7 +29,7 @@ pub struct LogRate {
 impl LogRate {
     pub fn new(high_mbit: u64) -> Self {
         let high_bytes = high_mbit.saturating_mul(SPAN_MS * 1_000 / 8);
-        Self { high_bytes, batches: VecDeque::new(), mean_bytes: 0, high_ms: None }
+        Self { high_bytes, batches: VecDeque::new(), mean_bytes: ORDINARY_BYTES, high_ms: None }
     }
 
     /// What a batch holds. Bare parts do not say how large their transactions are, so that is estimated.

@@ -77,13 +77,6 @@ impl Safety {
         self.has_room_to_write() && (may_claim_ids || !self.log.uncertified().is_empty())
     }
 
-    /// Whole batches after a start (R21): whether the log may take bare parts. Any disk may have
-    /// forgotten blocks that the member voted for, and others count on it to hold their payloads. All of
-    /// those lie below its fresh block, so up to there it takes every batch whole.
-    pub fn may_adopt_bare_parts(&self) -> bool {
-        self.is_start_complete() && !self.signer.is_recovering()
-    }
-
     /// Takes that batch from elsewhere (C5). It returns the batch as this member now holds it, and
     /// what was appended unless the member had already derived the batch itself.
     /// It panics unless the batch has a [`Self::next_height`], and [`Self::may_adopt`] is true. One with
@@ -94,7 +87,7 @@ impl Safety {
     ) -> Result<(HeldBatch, Option<Appended>), Halt> {
         let height = batch.header().height;
         assert!(self.may_adopt() && height == self.next_height(&LogStart::At(height)));
-        assert!(batch.whole().is_some() || self.may_adopt_bare_parts());
+        assert!(batch.whole().is_some() || self.may_adopt_bare_parts(height));
         self.unless_halted(|safety| safety.adopt_next(&batch))
     }
 
@@ -104,7 +97,13 @@ impl Safety {
             self.on_certified(&own);
             return Ok((own, None));
         }
-        let batch = self.with_own_payloads(batch);
+        let mut batch = self.with_own_payloads(batch);
+        if let HeldBatch::Partial(partial) = &mut batch
+            && self.would_owe(partial.header().height)
+        {
+            partial.mark_owed();
+            self.last_owed = partial.header().height;
+        }
         // An early share for a later header does not wait for this batch to reach the log (A4, D2).
         let (header, checkpoint) = (batch.header().clone(), batch.checkpoint().clone());
         if self.log.last().height.next() == header.height {

@@ -209,7 +209,11 @@ impl Safety {
 
     fn sequence_oldest(&mut self) -> Result<Option<Appended>, Halt> {
         let indexed = self.has_room_to_write().then(|| self.ahead.take_indexed());
-        let Some(indexed) = indexed.flatten() else { return Ok(None) };
+        let Some(mut indexed) = indexed.flatten() else { return Ok(None) };
+        let height = indexed.derived().batch().header.height;
+        if self.would_owe(height) && indexed.mark_owed() {
+            self.last_owed = height;
+        }
         let derived = indexed.derived();
         let id = derived.checkpoint().state.ballot.block;
         assert!(self.committed().front() == Some(&id), "only a committed block is indexed (C2)");
@@ -228,7 +232,10 @@ impl Safety {
         }
         self.writes.hold(self.signer.shares([&batch.header].into_iter()));
         self.append(&batch.header, &checkpoint)?;
-        let bytes = batch.entries.whole().map(|entries| entries.bytes());
+        // The block says how large its transactions are, even where the member has only manifests.
+        let load = self.tree.get(&id).map(|node| node.block().load()).unwrap_or_default();
+        let by_block = load.bytes * entries.ids().len() / load.transactions.max(1);
+        let bytes = Some(batch.entries.whole().map_or(by_block, |entries| entries.bytes()));
         self.writes.write(batch.record(source));
         Ok(Some(Appended { checkpoint, entries, bytes }))
     }

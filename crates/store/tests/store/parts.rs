@@ -408,3 +408,30 @@ fn partial_batches_in_their_bodies_outlast_a_restart_and_get_their_certificates_
     store.writer.commit(&write(PARTED[..batches.len()].iter().map(certificate).collect())).unwrap();
     Model((0..ALL).collect()).assert_in(&store);
 }
+
+#[test]
+fn owed_batches_are_listed_once_certified_and_again_after_every_restart() {
+    let disk = Disk::new();
+    let mut store = open(&disk);
+    for (batch, is_owed) in PARTED.iter().zip([true, false, true, true]) {
+        let mut held = partial(batch, 1);
+        if is_owed {
+            held.mark_owed();
+        }
+        let mut records = vec![Record::partial(&held)];
+        records.extend((batch.header().height < Height(4)).then(|| certificate(batch)));
+        store.writer.commit(&write(records)).unwrap();
+    }
+    for _ in 0..2 {
+        let listed = [9, 3, 1].map(|below| store.reader.last_owed_below(Height(below)));
+        assert_eq!(listed, [Some(Height(3)), Some(Height(1)), None]);
+        store.reader.discharge(Height(0)..=Height(2));
+        assert_eq!(store.reader.owed_batches(), 1);
+        drop(store);
+        store = open(&disk);
+    }
+    store.writer.commit(&write(vec![certificate(&PARTED[3])])).unwrap();
+    assert_eq!(store.reader.owed_batches(), 3);
+    let read = store.reader.partial_batch(Height(4)).unwrap().unwrap();
+    assert!(read.is_owed() && read.header().count == 5);
+}

@@ -1,0 +1,46 @@
+//! When the log may take bare parts (R21), and which such batches the member then owes (R23).
+//!
+//! Any disk may have forgotten payloads that the member voted with or claimed, and others count on it to
+//! hold those. All of them lie below its fresh block. So by default it takes every batch whole up to
+//! there. With fewer copies no peer may have a whole batch, so it takes bare parts and marks them.
+
+use larkspur_proof::{Committee, Height};
+
+use super::Safety;
+
+impl Safety {
+    /// Whether the batch at this height may join the log with bare parts.
+    pub fn may_adopt_bare_parts(&self, height: Height) -> bool {
+        self.remembers_its_payloads() || self.has_fewer_copies_at(height)
+    }
+
+    /// Whether this height lies in an epoch with fewer copies. A batch has the copies of its own epoch.
+    pub fn has_fewer_copies_at(&self, height: Height) -> bool {
+        self.committee_at(height).has_fewer_copies()
+    }
+
+    /// The last batch that has been marked as owed since the start, or 0.
+    pub fn last_owed(&self) -> Height {
+        self.last_owed
+    }
+
+    /// Whether a batch with bare parts that joins the log now is owed.
+    pub(super) fn would_owe(&self, height: Height) -> bool {
+        let own = self.committee.member(self.me).expect("it has a seat");
+        // A member keeps its disk when it changes its name or its keys.
+        let mut members = self.committee_at(height).file().members.iter();
+        !self.remembers_its_payloads()
+            && members.any(|it| it.name == own.name || it.identity_key == own.identity_key)
+    }
+
+    fn remembers_its_payloads(&self) -> bool {
+        self.is_start_complete() && !self.signer.is_recovering()
+    }
+
+    fn committee_at(&self, height: Height) -> &Committee {
+        let committees = self.authenticator.committees();
+        let mut closings = committees.closings_from(0).iter().map(|it| it.header());
+        let closing = closings.find(|closing| height <= closing.height);
+        closing.map_or(&self.committee, |closing| committees.nearest(closing.epoch))
+    }
+}
