@@ -51,6 +51,8 @@ pub struct Args {
     #[command(flatten)]
     load: TraceArgs,
     #[command(flatten)]
+    copies: crate::copies::CopiesArg,
+    #[command(flatten)]
     parameters: ParameterArgs,
 }
 
@@ -81,6 +83,7 @@ async fn measure(args: Args, packets: Option<Packets>, output: Output) -> Result
     let cluster = cluster::Options {
         round: run.round_seconds,
         parameters: args.parameters.into(),
+        copies: args.copies.of(members.into())?,
         settings: run.set.clone(),
         attackers: run.attackers(seed, members)?,
         topology: Topology::named(&args.topology)?,

@@ -28,6 +28,8 @@ pub struct Args {
     #[arg(long, value_name = "SECONDS", default_value = "5", value_parser = trial::seconds)]
     round_seconds: Duration,
     #[command(flatten)]
+    copies: crate::copies::CopiesArg,
+    #[command(flatten)]
     ledger: trial::LedgerArgs,
 }
 
@@ -37,6 +39,7 @@ pub async fn run(args: Args, output: Output) -> Result {
         round: args.round_seconds,
         base_port: Some(args.base_port).filter(|&port| port != 0),
         dir: args.dir,
+        copies: args.copies.of(args.members.into())?,
         may_stall_ledger: false,
         anvil: args.ledger.anvil(),
         ..Options::new(env::current_exe()?, args.members)

@@ -41,6 +41,8 @@ pub struct Args {
     #[arg(long, value_name = "KEY=VALUE")]
     set: Vec<Setting>,
     #[command(flatten)]
+    copies: crate::copies::CopiesArg,
+    #[command(flatten)]
     parameters: ParameterArgs,
 }
 
@@ -69,6 +71,7 @@ pub fn run(args: Args, output: Output) -> Result {
         members: (0..).zip(&hosts).map(member).collect(),
         ledger_url: format!("http://{}:{}", args.ledger_host, args.base_port),
         parameters: args.parameters.into(),
+        copies: args.copies.of(args.members.into())?,
     };
     let layout = Layout::claim(&args.dir)?;
     let fingerprint = layout.write(&plan)?.fingerprint();

@@ -7,6 +7,7 @@
 mod bench;
 mod check;
 mod completions;
+mod copies;
 mod demo;
 mod dev;
 mod epoch;

@@ -4,6 +4,7 @@ mod background;
 mod command;
 mod config;
 mod connector;
+mod copies;
 mod driver;
 mod engine;
 mod epochs;
@@ -38,6 +39,7 @@ mod witnessing;
 mod workers;
 
 pub use config::{Clients, Config, ConfigError, Limits, TlsFiles};
+pub use copies::{CopiesError, check_copies};
 pub use engine::Engine;
 pub use informed::Informed;
 pub use keys::{KeyRing, Keys, Seat};

@@ -132,6 +132,7 @@ impl Plans {
     fn require_ready_for(&self, next: &Committee) -> Result<(), Refusal> {
         let config = self.connector.settings.borrow().clone();
         upgrade::check_staged(&config, None, next).map_err(refusal)?;
+        crate::check_copies(&config, next).map_err(refusal)?;
         let status = self.status.borrow();
         if status.is_spare_short_of_disk() {
             return Err(Refusal::new(Code::DiskFull, "it has less than `min_free_disk_mib` free"));

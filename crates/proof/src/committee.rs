@@ -434,12 +434,12 @@ impl Committee {
 
     /// f: how many may be faulty.
     pub fn max_faulty(&self) -> usize {
-        (self.size() - 1) / 3
+        max_faulty_of(self.size())
     }
 
     /// The least number such that any two sets of it share f+1 members: 2f+1 when n = 3f+1.
     pub fn quorum(&self) -> usize {
-        (self.size() + self.max_faulty()) / 2 + 1
+        quorum_of(self.size())
     }
 
     /// How many members store each payload before its block can be certified: a quorum, unless the
@@ -462,15 +462,19 @@ impl Committee {
     /// Checks that the file's `copies`, if it has that key, is from f+2 to a quorum. Members need that.
     /// A verifier takes any value, as no proof depends on it.
     pub fn check_copies(&self) -> Result<(), Error> {
-        let (least, most, size) = (self.max_faulty() + 2, self.quorum(), self.size());
-        match self.file.copies {
-            Some(copies) if !(least..=most).contains(&(copies as usize)) => {
-                Err(Error::Committee(format!(
-                    "copies is {copies}, and with {size} members it must be from {least} to {most}"
-                )))
-            }
-            _ => Ok(()),
+        self.file.copies.map_or(Ok(()), |copies| Self::check_copies_of(self.size(), copies))
+    }
+
+    /// The same for a committee of `size` members that is yet to be made.
+    pub fn check_copies_of(size: usize, copies: u32) -> Result<(), Error> {
+        let (least, most) = (max_faulty_of(size) + 2, quorum_of(size));
+        if (least..=most).contains(&(copies as usize)) {
+            return Ok(());
         }
+        let why = format!(
+            "copies is {copies}, and with {size} members it must be from {least} to {most}"
+        );
+        Err(Error::Committee(why))
     }
 
     /// Every member's number.
@@ -515,6 +519,14 @@ impl Committee {
         let expected = self.network();
         if found == expected { Ok(()) } else { Err(Error::WrongNetwork { found, expected }) }
     }
+}
+
+fn max_faulty_of(size: usize) -> usize {
+    size.saturating_sub(1) / 3
+}
+
+fn quorum_of(size: usize) -> usize {
+    (size + max_faulty_of(size)) / 2 + 1
 }
 
 const _: () = assert!(

@@ -149,7 +149,9 @@ impl Standby {
                 self.start = LogStart::Searching(StartSearch::new(height));
                 self.start.probe(&self.committees, &Batch::clone(batch).into());
             }
-            Wanted::Probe(wanted) if wanted == height => self.start.probe(&self.committees, &Batch::clone(batch).into()),
+            Wanted::Probe(wanted) if wanted == height => {
+                self.start.probe(&self.committees, &Batch::clone(batch).into())
+            }
             Wanted::From(wanted) if wanted == height => return self.adopt(batch),
             _ => {}
         }

@@ -72,6 +72,8 @@ pub struct Options {
     pub anvil: Option<PathBuf>,
     /// The network's limits.
     pub parameters: Parameters,
+    /// The committee file's key `copies`.
+    pub copies: Option<u32>,
     /// Replace the defaults in every member's configuration.
     pub settings: Vec<Setting>,
     /// The delays between regions.
@@ -109,6 +111,7 @@ impl Options {
             may_stall_ledger: true,
             anvil: None,
             parameters: Parameters::default(),
+            copies: None,
             settings: Vec::new(),
             topology: Topology::default(),
             cuttable: false,
@@ -228,7 +231,7 @@ impl Cluster {
             settings.extend(options.settings.clone());
         }
         let ledger_url = network::url(network.ledger);
-        let plan = Plan { members, ledger_url, parameters };
+        let plan = Plan { members, ledger_url, parameters, copies: options.copies };
         let committee = Arc::new(layout.write_for(&plan, round_seconds)?);
         if anvil.is_some() {
             larkspur_archive::mark(&layout.ledger_archive()).map_err(failed)?;

@@ -123,6 +123,8 @@ pub struct Plan {
     pub ledger_url: String,
     /// The network's limits.
     pub parameters: Parameters,
+    /// The committee file's key `copies`.
+    pub copies: Option<u32>,
 }
 
 /// Names the files in a committee's directory.
@@ -244,9 +246,12 @@ impl Layout {
             ledger: LedgerEntry { id, url: plan.ledger_url.clone() },
             members: keys.iter().zip(&plan.members).enumerate().map(entry).collect(),
         };
-        if let Some(round_seconds) = round_seconds {
+        if round_seconds.is_some() || plan.copies.is_some() {
             (file.version, file.protocol) =
                 (CommitteeFile::VERSION_WITH_PROTOCOL, Some(PROTOCOL_VERSION.into()));
+        }
+        plan.copies.inspect(|&copies| file.set_copies(copies));
+        if let Some(round_seconds) = round_seconds {
             let first = Committee::new(file.clone()).map_err(failed)?;
             file.ledger.id =
                 LedgerId::Contract(contract_for(&first, Anvil::CHAIN_ID, round_seconds));
@@ -360,8 +365,12 @@ mod tests {
             |m| (Endpoints::numbered("far", 7000, MemberId(m)), vec![setting.parse().unwrap()]);
         let (members, ledger_url) = ((0..4).map(endpoints).collect(), "http://far:7000".into());
         let layout = Layout::claim(dir)?;
-        let committee =
-            layout.write(&Plan { members, ledger_url, parameters: Default::default() })?;
+        let committee = layout.write(&Plan {
+            members,
+            ledger_url,
+            parameters: Default::default(),
+            copies: None,
+        })?;
         Ok((layout, committee))
     }
 

@@ -49,6 +49,8 @@ pub struct Report {
     pub out_of_order: u64,
     /// How many epochs the settled log has.
     pub epochs: u64,
+    /// How many members stored each payload, in the last of those.
+    pub copies: u64,
     /// Forced transactions that the ledger accepted.
     pub forced: u64,
     /// Those settled.
@@ -179,6 +181,7 @@ impl Report {
             settled: tally.settled,
             out_of_order: tally.out_of_order,
             epochs: tally.epochs,
+            copies: tally.copies,
             forced: forced.accepted,
             forced_settled: forced.settled,
             forced_max_rounds: forced.max_rounds,

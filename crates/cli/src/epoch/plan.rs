@@ -4,7 +4,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow, ensure};
 use larkspur_client::Client;
-use larkspur_proof::{CommitteeFile, Digest, MemberEntry, Plan, Succession, codec::Codec};
+use larkspur_proof::{
+    Committee, CommitteeFile, Digest, MemberEntry, Plan, Succession, codec::Codec,
+};
 
 use super::{ask_network, invalid, now_ms, show::Summary};
 use crate::{
@@ -56,6 +58,9 @@ pub struct Args {
     /// Raise the number of transactions that the ledger accepts in one round
     #[arg(long, value_name = "N")]
     max_forced_per_round: Option<u32>,
+    /// Have this many members store each payload, from f+2 to a quorum. See docs/operate/copies.md. With `quorum`, it follows the committee's size again
+    #[arg(long, value_name = "N|quorum", value_parser = copies)]
+    copies: Option<Copies>,
     /// Switch to this version of the members' protocol, as the new release's `larkspur epoch protocol` prints it
     #[arg(long, value_name = "N")]
     protocol: Option<u32>,
@@ -69,6 +74,19 @@ pub struct Args {
     committee: TrustArgs,
 }
 
+#[derive(Clone, Copy)]
+enum Copies {
+    Quorum,
+    Chosen(u32),
+}
+
+fn copies(text: &str) -> anyhow::Result<Copies> {
+    match text {
+        "quorum" => Ok(Copies::Quorum),
+        _ => text.parse().map(Copies::Chosen).context("it must be a number, or `quorum`"),
+    }
+}
+
 fn assignment(text: &str) -> anyhow::Result<(String, String)> {
     let (name, value) = text.split_once('=').context("a member's name and = must come first")?;
     Ok((name.into(), value.into()))
@@ -78,6 +96,8 @@ pub async fn run(args: Args, output: Output) -> Result {
     let (client, known) = ask_network(&args.committee).await?;
     let (current, advice) = (known.newest(), "`larkspur status` lists the current members");
     let mut file = args.next_file(current.file()).advise(advice)?;
+    let checked = file.copies.map(|it| Committee::check_copies_of(file.members.len(), it));
+    checked.transpose().advise("choose the next committee's copies with --copies")?;
     if let Some(name) = args.ledger_key {
         name_ledger_key(&mut file, name, &client).await?;
     }
@@ -123,6 +143,11 @@ impl Args {
         };
         self.change_members(&mut file.members)?;
         file.ledger.url = self.ledger_url.clone().unwrap_or(file.ledger.url);
+        match self.copies {
+            Some(Copies::Chosen(copies)) => file.set_copies(copies),
+            Some(Copies::Quorum) => file.copies = None,
+            None => {}
+        }
         let limits = &mut file.parameters;
         for (limit, raised) in [
             (&mut limits.max_payload_bytes, self.max_payload_bytes),

@@ -86,6 +86,11 @@ fn changes(old: &CommitteeFile, new: &CommitteeFile) -> Vec<String> {
         lines.extend(differences(&format!("{name}: "), &was, &is));
     }
     lines.extend(differences("", &json!(old.parameters), &json!(new.parameters)));
+    if new.copies != old.copies {
+        lines.push(new.copies.map_or("a quorum stores each payload again".into(), |copies| {
+            format!("{copies} members store each payload: if all lose one before it is kept, the network ends")
+        }));
+    }
     let [was, is] = [old, new].map(|file| {
         json!({ "key": file.ledger.key().map(LedgerKey::name), "scheme": file.schemes().ledger, "url": file.ledger.url })
     });

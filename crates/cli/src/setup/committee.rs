@@ -43,6 +43,8 @@ pub struct AssembleArgs {
     #[arg(long, value_name = "FILE", default_value = "committee.json")]
     out: PathBuf,
     #[command(flatten)]
+    copies: crate::copies::CopiesArg,
+    #[command(flatten)]
     parameters: ParameterArgs,
 }
 
@@ -81,6 +83,10 @@ pub fn assemble(args: AssembleArgs, output: Output) -> Result {
         ledger,
         members: members.collect::<anyhow::Result<_>>()?,
     };
+    if let Some(copies) = args.copies.of(file.members.len())? {
+        file.protocol = Some(PROTOCOL_VERSION.into());
+        file.set_copies(copies);
+    }
     require_legible(&file).map_err(invalid)?;
     if let Some(Contract { chain_id, round_seconds, .. }) = contract {
         let first = Committee::new(file.clone()).map_err(invalid)?;
@@ -121,6 +127,7 @@ pub fn check(args: &CheckArgs, output: Output) -> Result {
 pub(super) fn load(path: &Path) -> Result<Arc<Committee>> {
     let committee = CommitteeArg { path: path.into() }.load_with(Exit::Invalid)?;
     require_legible(committee.file()).map_err(invalid)?;
+    committee.check_copies().map_err(invalid)?;
     Ok(committee)
 }
 
@@ -152,6 +159,10 @@ fn describe(committee: &Committee) -> Result<String> {
             text,
             "contract     {address} on chain {chain_id}, with rounds of {round_seconds} s"
         )?;
+    }
+    if committee.has_fewer_copies() {
+        let (copies, quorum) = (committee.copies(), committee.quorum());
+        writeln!(text, "copies       {copies} of each payload, and not a quorum's {quorum}")?;
     }
     writeln!(text, "limits       {}", json!(file.parameters))?;
     writeln!(text, "fingerprint  {}\n", committee.fingerprint())?;

@@ -47,6 +47,7 @@ impl Process<'_> {
     ) -> Result<Option<Handover>, RunError> {
         let Self { base, status, metrics, .. } = self;
         let (committee, me) = (known.newest(), seat.me);
+        crate::check_copies(self.member.config, committee)?;
         let (epoch, fingerprint) = (committee.epoch(), committee.fingerprint());
         tracing::info!(member = %me, epoch, %fingerprint, "starting");
 

@@ -542,7 +542,7 @@ impl Caller {
             }
             let batch = self.safety.authenticator().held_batch(batch.into())?;
             if probe.is_some() {
-                self.log_start.probe(self.safety.authenticator().committees(), batch.whole()?);
+                self.log_start.probe(self.safety.authenticator().committees(), &batch);
             } else if self.safety.may_adopt()
                 && let Ok((batch, Some(appended))) = self.safety.adopt(batch)
             {

@@ -107,6 +107,9 @@ pub struct Tally {
     /// Epochs in the settled log.
     #[serde(default)]
     pub(crate) epochs: u64,
+    /// The copies of its last epoch.
+    #[serde(default)]
+    pub(crate) copies: u64,
     pub(crate) violations: Violations,
 }
 
@@ -130,6 +133,7 @@ impl Tally {
             log_entries: 0,
             out_of_order: 0,
             epochs: 0,
+            copies: 0,
             violations: Violations::default(),
         }
     }
@@ -202,6 +206,7 @@ impl Tally {
         // Every share is checked against the whole log.
         self.out_of_order = self.out_of_order.max(other.out_of_order);
         self.epochs = self.epochs.max(other.epochs);
+        self.copies = self.copies.max(other.copies);
         self.violations.merge(other.violations);
         Ok(())
     }

@@ -55,6 +55,7 @@ impl Display for Report {
         }
         let (rate, peak) = (self.confirmed_per_s, self.peak_in_flight);
         writeln!(f, "throughput  {rate:.0} confirmed a second; at most {peak} in flight")?;
+        writeln!(f, "copies      {} of each payload", self.copies)?;
         if let (Some(cpu_us), Some(rss_mib)) = (self.cpu_us_per_tx, self.max_rss_mib) {
             writeln!(
                 f,
