@@ -11,6 +11,7 @@ use crate::{
     cadence::Cadence,
     clock::Clock,
     disk::SyncTimer,
+    distance::Distance,
     final_demand::FinalDemand,
     manifest_mode::ManifestMode,
     message::NonVoting,
@@ -40,6 +41,7 @@ pub struct Context {
     pub aside: Aside,
     /// The round trip within which a quorum has lately answered. Byzantine members cannot lengthen it.
     pub round_trip_ms: u64,
+    pub distance: Distance,
     /// Whether the member has more to go by than disks that may all be old (R19).
     pub is_informed: bool,
     pub peers: Peers,
@@ -93,14 +95,14 @@ impl Context {
         self.cadence.is_streaming(self.clock.now_ms, self.block_ms())
     }
 
-    /// Large blocks (E7): what a full block holds under the present load.
+    /// Large blocks (E7): what a full block holds under the present load, and at this distance.
     pub fn full_block(&self) -> Load {
-        self.scale.full_block(self.clock.now_ms)
+        self.distance.scale_block(self.scale.full_block(self.clock.now_ms))
     }
 
     /// Whether the load has lately been high enough for blocks to grow.
     pub fn is_load_high(&self) -> bool {
-        self.full_block() != Load::BASE_BLOCK
+        self.scale.full_block(self.clock.now_ms) != Load::BASE_BLOCK
     }
 
     /// Whether this member acknowledges and votes with manifests in place of bundles (H1).

@@ -91,6 +91,7 @@ impl Member {
                 final_demand: Default::default(),
                 disk: Default::default(),
                 round_trip_ms: 0,
+                distance: Default::default(),
                 peers: Peers::new(me, SIZE),
                 buckets: Buckets::new(&committee, 0),
                 outbox: Default::default(),

@@ -79,6 +79,7 @@ impl Mempool {
         let unsequenced = self.pool.lanes.iter().map(|lane| lane.cost_in_flight(since_ms)).sum();
         self.window.on_certified(safety.log().certified_height());
         self.window.set_most(widest_window(cx.full_block()), cx.is_load_high());
+        self.window.set_distance(cx.distance);
         if self.window.advance_pace(cx.me, now_ms, round_trip_ms) {
             cx.clock.wake_in(cx.linger_ms().max(1));
         }

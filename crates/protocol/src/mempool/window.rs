@@ -8,6 +8,8 @@
 //! As in TCP Vegas and FAST, the window is the rate times the delay without load, plus a short queue. The
 //! queue is timed directly, so the rest of the delay is the base. A slow leader lengthens the base,
 //! and so can only widen the window.
+//!
+//! The times and amounts below are for one continent, and grow with the [`Distance`].
 
 mod residual;
 
@@ -16,7 +18,7 @@ use std::collections::VecDeque;
 use larkspur_proof::{Height, MemberId};
 
 use self::residual::{Means, Residual};
-use crate::{Load, admission::cost, limits::UNCERTIFIED_BLOCKS};
+use crate::{Load, admission::cost, distance::Distance, limits::UNCERTIFIED_BLOCKS};
 
 /// With no queue, the window is at least this. Like TCP's initial window, it is only where probing
 /// starts: a smaller one ramps for longer, and a larger one lets more of a sudden overload in.
@@ -100,6 +102,7 @@ pub struct Window {
     most: u64,
     /// Whether blocks have grown with the load (E7).
     is_load_high: bool,
+    distance: Distance,
     /// For how long the mean queue has been under half of [`QUEUE_MS`].
     quiet_ms: u64,
     /// For how long in all it has been over that, since the committee became busy.
@@ -135,6 +138,7 @@ impl Window {
         Self {
             most,
             is_load_high: false,
+            distance: Distance::default(),
             size: OPEN,
             quiet_ms: REOPEN_MS,
             queued_ms: 0,
@@ -160,6 +164,10 @@ impl Window {
 
     pub fn set_most(&mut self, most: u64, is_load_high: bool) {
         (self.most, self.is_load_high) = (most, is_load_high);
+    }
+
+    pub fn set_distance(&mut self, distance: Distance) {
+        self.distance = distance;
     }
 
     /// The queue at a quorum, as of the last step.
@@ -228,6 +236,7 @@ impl Window {
         full_block: Load,
     ) -> Option<u64> {
         let short_ms = if self.is_load_high { HIGH_LOAD_QUEUE_MS } else { QUEUE_MS / 2 };
+        let short_ms = self.distance.scale(short_ms);
         let reading = self.last_step.map_or(Reading::default(), |(.., reading)| reading);
         let has_stood = self.queued_ms >= SAMPLE_MS * SAMPLES as u64;
         let queue_ms = if has_stood { reading.queue_ms } else { reading.work_queue_ms };
@@ -247,7 +256,8 @@ impl Window {
     }
 
     fn uncertified_share(&self, lane: MemberId) -> u64 {
-        let at_once = cost(Load::BASE_BLOCK).min(2 * self.size / self.lately.len() as u64);
+        let block = self.distance.scale(cost(Load::BASE_BLOCK));
+        let at_once = block.min(2 * self.size / self.lately.len() as u64);
         self.level.min(at_once + self.lately[lane.index()])
     }
 
@@ -303,11 +313,14 @@ impl Window {
     /// The queue to keep, if certificates take `delay_ms` of which `queue_ms` is queueing.
     fn target_ms(&self, delay_ms: u64, queue_ms: u64) -> u64 {
         let least_ms = if self.is_load_high { HIGH_LOAD_QUEUE_MS } else { QUEUE_MS };
-        let jitter_ms = delay_ms.saturating_sub(queue_ms).min(LONGEST_DELAY_MS) / DELAY_PARTS;
+        let [least_ms, longest_ms] = [least_ms, LONGEST_DELAY_MS].map(|it| self.distance.scale(it));
+        let jitter_ms = delay_ms.saturating_sub(queue_ms).min(longest_ms) / DELAY_PARTS;
         least_ms.max(jitter_ms.min(queue_ms))
     }
 
     fn resize(&mut self, round_trip_ms: u64) {
+        let [least_open, least, proven_ms, proven_most, transient_ms] =
+            [OPEN, LEAST, PROVEN_MS, PROVEN_MOST, TRANSIENT_MS].map(|it| self.distance.scale(it));
         self.samples.truncate(SAMPLES - 1);
         self.samples.push_front(std::mem::take(&mut self.filling));
         self.lately.iter_mut().for_each(|part| *part -= part.div_ceil(SAMPLES as u64));
@@ -322,7 +335,7 @@ impl Window {
             target_ms,
             delay_ms: delay_ms.min(REOPEN_MS),
             per_ms,
-            is_narrowest: self.size <= LEAST,
+            is_narrowest: self.size <= least,
         };
         self.residual.review(newest.ms, means);
         let [queue_ms, newest_ms, work_ms] =
@@ -334,29 +347,29 @@ impl Window {
         let used_percent = (100 * uncertified / mean(|it| it.size)).clamp(50, 100);
         let ideal = (unqueued + per_ms * target_ms) * 100 / used_percent;
         // That is too low while a long queue drains, but a certificate always takes two round trips.
-        let ideal = ideal.max(per_ms * 2 * round_trip_ms).max(LEAST);
+        let ideal = ideal.max(per_ms * 2 * round_trip_ms).max(least);
         // A member that pauses now and then shows a queue at any load. The rate would then follow
         // the window down, and the window the rate.
-        self.proven_per_ms = per_ms.max(if queue_ms > PROVEN_MS { 0 } else { self.proven_per_ms });
+        self.proven_per_ms = per_ms.max(if queue_ms > proven_ms { 0 } else { self.proven_per_ms });
         let is_harmless = self.is_busy() && 5 * per_ms > 4 * self.proven_per_ms;
         self.is_floor_lifted = self.residual.is_draining() || (self.is_floor_lifted && is_harmless);
-        let proven = if self.is_floor_lifted { 0 } else { self.proven_per_ms * PROVEN_MS };
-        let ideal = ideal.max(if self.is_load_high { proven } else { proven.min(PROVEN_MOST) });
+        let proven = if self.is_floor_lifted { 0 } else { self.proven_per_ms * proven_ms };
+        let ideal = ideal.max(if self.is_load_high { proven } else { proven.min(proven_most) });
         self.quiet_ms = if 2 * queue_ms > target_ms { 0 } else { self.quiet_ms + newest.ms };
         let (is_queueing, has_queue) = (newest_ms > target_ms, 2 * newest_ms > target_ms);
         self.has_work_queued = (self.has_work_queued && self.is_busy()) || 2 * work_ms > target_ms;
         self.queued_ms = if self.is_busy() { self.queued_ms } else { 0 };
         self.queued_ms += if has_queue { newest.ms } else { 0 };
         let is_transient =
-            (self.is_load_high || !self.has_work_queued) && self.queued_ms < TRANSIENT_MS;
+            (self.is_load_high || !self.has_work_queued) && self.queued_ms < transient_ms;
         let has_passed = is_transient && !has_queue;
         // All that is offered is being carried, so the queue is not growing. What waits on full links
         // has not come here, so a window can look half empty behind a long queue.
         let is_slack =
-            newest.tight_ms == 0 && 2 * newest.uncertified < newest.size && newest_ms < PROVEN_MS;
+            newest.tight_ms == 0 && 2 * newest.uncertified < newest.size && newest_ms < proven_ms;
         // Cold connections carry ever more, and full ones do not.
         // Nor can a window that the best rate clears in half a second hold light clients up for long.
-        let is_short = self.size <= 2 * PROVEN_MS * self.proven_per_ms;
+        let is_short = self.size <= 2 * proven_ms * self.proven_per_ms;
         let is_passing = is_transient && (self.is_load_high || is_short || self.is_rate_rising());
         let size = if is_queueing && (is_slack || is_passing) {
             self.size
@@ -373,13 +386,14 @@ impl Window {
             };
             ideal.max(probed.clamp(self.size, self.size + self.size / 32))
         } else {
-            let open = OPEN.max(newest.certified / newest.ms * OPEN_ROUND_TRIPS * round_trip_ms);
+            let open =
+                least_open.max(newest.certified / newest.ms * OPEN_ROUND_TRIPS * round_trip_ms);
             let open = open.clamp(self.size - self.size / 32, self.size + self.size / 8);
             // Slow start: a window that is nearly full grows by what is certified, and so doubles
             // in the time that a certificate takes. One that a queue has narrowed reopens gently.
             let is_full = 3 * newest.uncertified > 2 * newest.size;
             let is_fast = newest.certified >= SLOW_START_PER_MS * newest.ms;
-            let doubles = is_full && is_fast && !has_queue && self.size >= OPEN;
+            let doubles = is_full && is_fast && !has_queue && self.size >= least_open;
             ideal.max(open).max(if doubles { self.size + newest.certified } else { 0 })
         };
         self.size = size.min(self.most);

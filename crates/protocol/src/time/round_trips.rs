@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use larkspur_proof::{Committee, MemberId};
 use larkspur_safety::tally::nth_highest;
 
-use crate::tuning::TIME_REQUEST_MS;
+use crate::{distance::Distance, tuning::TIME_REQUEST_MS};
 
 /// A slower answer counts as this slow.
 const MAX_ROUND_TRIP_MS: u64 = 1_000;
@@ -17,19 +17,40 @@ pub struct RoundTrips {
     /// Each member's newest round trip, and when it ended.
     newest: Vec<Option<(u64, u64)>>,
     of_quorum_ms: u64,
+    /// Each member's shortest.
+    least_ms: Vec<u64>,
+    distance: Distance,
 }
 
 impl RoundTrips {
     pub fn new(committee: &Committee) -> Self {
-        Self { quorum: committee.quorum(), newest: vec![None; committee.size()], of_quorum_ms: 0 }
+        Self {
+            quorum: committee.quorum(),
+            newest: vec![None; committee.size()],
+            of_quorum_ms: 0,
+            least_ms: vec![u64::MAX; committee.size()],
+            distance: Distance::default(),
+        }
     }
 
     pub fn note(&mut self, member: MemberId, asked_ms: u64, now_ms: u64) {
         let trip_ms = now_ms.saturating_sub(asked_ms).min(MAX_ROUND_TRIP_MS);
         self.newest[member.index()] = Some((trip_ms, now_ms));
-        let recent = self.newest.iter().flatten().filter(|(_, at_ms)| now_ms < at_ms + BELIEVED_MS);
-        let fastest = nth_highest(recent.map(|&(trip_ms, _)| Reverse(trip_ms)), self.quorum);
-        self.of_quorum_ms = fastest.map_or(0, |trip_ms| trip_ms.0);
+        self.least_ms[member.index()] = trip_ms.min(self.least_ms[member.index()]);
+        let recent = self.newest.iter().zip(&self.least_ms).filter_map(|(&newest, &least_ms)| {
+            newest.filter(|(_, at_ms)| now_ms < at_ms + BELIEVED_MS).map(|it| [it.0, least_ms])
+        });
+        let of_quorum = |nth: usize| {
+            nth_highest(recent.clone().map(|it| Reverse(it[nth])), self.quorum).map(|it| it.0)
+        };
+        self.of_quorum_ms = of_quorum(0).unwrap_or(0);
+        self.distance =
+            of_quorum(1).map_or(self.distance, |round_trip_ms| Distance { round_trip_ms });
+    }
+
+    /// It goes by each member's shortest round trip, so neither load nor Byzantine members can raise it.
+    pub fn distance(&self) -> Distance {
+        self.distance
     }
 
     /// Byzantine members cannot raise this above the round trip to the slowest honest member, as
@@ -52,5 +73,7 @@ mod tests {
             trips.note(member, 1_000 - trip_ms, 1_000);
         }
         assert_eq!(trips.of_quorum_ms(), 70);
+        (0..7).for_each(|member| trips.note(MemberId(member), 1_500, 2_000));
+        assert_eq!((trips.of_quorum_ms(), trips.distance().round_trip_ms), (500, 70), "under load");
     }
 }
