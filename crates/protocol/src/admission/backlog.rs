@@ -13,6 +13,15 @@ const GRACE_PERIODS: u8 = 3;
 /// Traffic and service are uneven, and a long backlog drains through many ups and downs.
 const TOLERATED_PERIODS: u64 = 2;
 
+/// What may wait for a lane while the committee's work queues (L6).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct BacklogLimit {
+    /// The most, as a [cost](super::cost).
+    pub cost: u64,
+    /// A queue may be a burst, and is kept, until its first transaction has waited for this long.
+    pub grace_ms: u64,
+}
+
 /// One client's backlog, over all its connections. Amounts are costs.
 #[derive(Default)]
 pub struct Backlog {

@@ -9,7 +9,11 @@ use super::{
     acknowledging::{LEAST_REPEAT_MS, REPEAT_ROUND_TRIPS},
     window::Reading,
 };
-use crate::{admission::cost, context::Context, limits::UNCERTIFIED_BLOCKS};
+use crate::{
+    admission::{BacklogLimit, cost},
+    context::Context,
+    limits::UNCERTIFIED_BLOCKS,
+};
 
 impl Mempool {
     /// The most that it may hold (L6).
@@ -23,7 +27,7 @@ impl Mempool {
     }
 
     /// The most that may wait for it, if work queues (L6).
-    pub fn backlog_limit(&self, cx: &Context, queue_ms: u64) -> Option<u64> {
+    pub fn backlog_limit(&self, cx: &Context, queue_ms: u64) -> Option<BacklogLimit> {
         self.window.backlog_limit((cx.me, cost(self.lane.load())), queue_ms, cx.full_block())
     }
 

@@ -18,7 +18,12 @@ use std::collections::VecDeque;
 use larkspur_proof::{Height, MemberId};
 
 use self::residual::{Means, Residual};
-use crate::{Load, admission::cost, distance::Distance, limits::UNCERTIFIED_BLOCKS};
+use crate::{
+    Load,
+    admission::{BacklogLimit, cost},
+    distance::Distance,
+    limits::UNCERTIFIED_BLOCKS,
+};
 
 /// With no queue, the window is at least this. Like TCP's initial window, it is only where probing
 /// starts: a smaller one ramps for longer, and a larger one lets more of a sudden overload in.
@@ -38,6 +43,11 @@ const PROVEN_MOST: u64 = 3 * cost(Load::BASE_BLOCK);
 /// How many full blocks may wait in all members' admission while work queues. That is 2.8 s of the peak
 /// load, so no shorter stall leaves as much. Under a high load it is half a second of that load (E7).
 const BACKLOG_BLOCKS: u64 = 16;
+/// Work queues a little in any burst, so a backlog is not shed until it has missed the promised latency (P3).
+const GRACE_MS: u64 = 1_000;
+/// Work that queues for this long before the load is even high (E7) shows that there is no CPU to spare.
+/// Service will then get no faster, as it does when connections and the window open, so there is no grace.
+const CPU_BOUND_MS: u64 = 3 * QUEUE_MS;
 /// The standing queue that a busy committee keeps: a tenth of the median latency that is promised
 /// (P3), which is about one block.
 pub const QUEUE_MS: u64 = 300 / 10;
@@ -234,7 +244,7 @@ impl Window {
         (lane, holds): (MemberId, u64),
         own_queue_ms: u64,
         full_block: Load,
-    ) -> Option<u64> {
+    ) -> Option<BacklogLimit> {
         let short_ms = if self.is_load_high { HIGH_LOAD_QUEUE_MS } else { QUEUE_MS / 2 };
         let short_ms = self.distance.scale(short_ms);
         let reading = self.last_step.map_or(Reading::default(), |(.., reading)| reading);
@@ -245,7 +255,14 @@ impl Window {
             let own = holds + self.in_batches[lane.index()] + self.lately[lane.index()];
             let all = own.max(uncertified + self.lately.iter().sum::<u64>());
             let most = BACKLOG_BLOCKS * cost(full_block);
-            (most.saturating_mul(own) / all.max(1)).max(most / self.lately.len() as u64)
+            let cost = (most.saturating_mul(own) / all.max(1)).max(most / self.lately.len() as u64);
+            let work_ms =
+                own_queue_ms.max(reading.work_queue_ms).saturating_sub(self.residual.ms());
+            let is_cpu_bound = !self.is_load_high && work_ms > self.distance.scale(CPU_BOUND_MS);
+            BacklogLimit {
+                cost,
+                grace_ms: if is_cpu_bound { 0 } else { self.distance.scale(GRACE_MS) },
+            }
         })
     }
 
