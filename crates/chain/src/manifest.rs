@@ -230,7 +230,7 @@ impl Manifest {
     }
 
     /// The hash of all the senders' signatures.
-    pub(crate) fn signatures(&self) -> Digest {
+    pub fn signatures(&self) -> Digest {
         self.listing.signatures
     }
 }

@@ -100,6 +100,11 @@ impl Scenario {
         std::iter::once(0..self.size as u8).chain(later).map(|range| range.map(MemberId).collect())
     }
 
+    /// Whether any of its committees chooses its copies.
+    pub(crate) fn has_fewer_copies(&self) -> bool {
+        self.copies.is_some() || self.changes.iter().any(|change| change.copies.is_some())
+    }
+
     /// Whether at most f of these machines are in each epoch's committee.
     pub(crate) fn is_within_f(&self, faulty: MemberSet) -> bool {
         self.committees().all(|it| it.intersection(faulty).len() <= (it.len() - 1) / 3)

@@ -156,6 +156,18 @@ impl Disk {
         self.bodies.iter().find(|body| (body.height, body.key) == (height, key))
     }
 
+    /// The bodies that the store must keep, as their height is not certified.
+    pub fn bodies_at(&self, height: Height) -> impl Iterator<Item = &Body> {
+        self.bodies.iter().filter(move |body| body.height == height)
+    }
+
+    /// Those of an intact batch, with or without its certificate.
+    pub fn entries(&self, height: Height) -> Option<HeldEntries> {
+        let uncertified = self.uncertified.iter().find(|batch| batch.header.height == height);
+        let batch = self.held(height).map(HeldBatch::uncertified).or(uncertified.cloned());
+        batch.map(|batch| Arc::unwrap_or_clone(batch.entries))
+    }
+
     pub fn last(&self) -> Option<&Header> {
         self.uncertified
             .back()

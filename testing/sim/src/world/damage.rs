@@ -1,6 +1,6 @@
 //! Damaging several members' disks at once, and the repairs that their processes make.
 
-use super::{World, host::Amnesia};
+use super::{World, host::Amnesia, parts::gather};
 use crate::{Damage, LastWrite, disk::Disk};
 
 /// The chance that a member's request for a damaged batch is answered within one tick.
@@ -9,9 +9,18 @@ const REPAIR_PERCENT: u64 = 40;
 const DRAWS: usize = 5;
 
 impl World<'_> {
-    /// Crashes the host and damages its log, but leaves every record on some honest disk.
+    /// Crashes the host and damages its log, but leaves every record on some honest disk. With fewer
+    /// copies, the protocol must see to that, and damage counts toward f.
     pub(super) fn damage_log(&mut self, host: usize, damage: Damage) {
         self.crash(host, LastWrite::Lost);
+        if self.scenario.has_fewer_copies() {
+            if self.may_be_faulty(host) {
+                self.hosts[host].disk.damage(damage, &mut self.rng);
+                self.outcome.damaged_logs += 1;
+                self.note_lost_payloads(host);
+            }
+            return;
+        }
         let before = self.hosts[host].disk.clone();
         for _ in 0..DRAWS {
             self.hosts[host].disk.damage(damage, &mut self.rng);
@@ -50,11 +59,15 @@ impl World<'_> {
         while let Some(height) = self.hosts[host].disk.wanted()
             && let served = self.hosts[peer].disk.batch(height).filter(|_| is_served)
             && let settled = self.ledger.settled().get(height.0 as usize - 1)
-            && let Some(batch) = served.or(settled.filter(|_| self.reaches_ledger(host))).cloned()
+            && let Some(batch) =
+                served.or(settled.filter(|_| self.reaches_ledger(host))).cloned().or_else(|| {
+                    gather(self.sources(host), height).filter(|_| self.scenario.has_fewer_copies())
+                })
         {
             self.trace(format_args!("{host} repairs {height}"));
             self.hosts[host].disk.repair(batch);
             self.outcome.repaired_batches += 1;
+            self.count_copies(host, [height]);
         }
     }
 }

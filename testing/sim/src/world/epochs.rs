@@ -301,6 +301,7 @@ impl World<'_> {
 
     /// The machines that count toward f.
     pub(super) fn faulty(&self) -> MemberSet {
-        self.hosts.iter().filter(|host| host.is_faulty()).map(|host| host.address.member).collect()
+        let faulty = self.hosts.iter().filter(|host| host.is_faulty());
+        faulty.map(|host| host.address.member).chain(self.log.payloads.restoring.iter()).collect()
     }
 }

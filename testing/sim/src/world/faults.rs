@@ -136,7 +136,7 @@ impl World<'_> {
         }
     }
 
-    fn may_be_faulty(&self, host: usize) -> bool {
+    pub(super) fn may_be_faulty(&self, host: usize) -> bool {
         let mut faulty = self.faulty();
         !self.is_beyond_f()
             && (!faulty.insert(self.hosts[host].address.member)
@@ -150,6 +150,7 @@ impl World<'_> {
         self.hosts[host].life += u32::from(disk.closing_proofs.len() != self.hosts[host].epoch());
         (self.hosts[host].disk, self.hosts[host].amnesia) = (disk, amnesia);
         self.hosts[host].signing_history.note_loss();
+        self.note_lost_payloads(host);
         let verdict = self.check_durable(self.ledger.settled_height());
         self.judge(verdict);
     }

@@ -1,5 +1,6 @@
 //! One run: the hosts, the ledger and the clients, and the event queue that moves them through time.
 
+mod copies;
 mod damage;
 mod entry;
 mod epochs;

@@ -3,7 +3,7 @@
 use larkspur_proof::{Batch, ClosingProof, Height};
 use larkspur_protocol::{Authenticator, Wanted};
 
-use super::{World, parts::gather};
+use super::{World, copies::heights_of, parts::gather};
 
 /// The most batches that it reads in one tick.
 const TICK_BATCHES: u64 = 24;
@@ -46,8 +46,10 @@ impl World<'_> {
     pub(super) fn write_standby(&mut self, host: usize) {
         let target = &mut self.hosts[host];
         if let Some((_, write)) = target.standby.as_mut().and_then(|it| it.take_write()) {
+            let heights = heights_of(&write);
             let verdict = target.disk.commit(write);
             self.judge(verdict);
+            self.count_copies(host, heights);
         }
     }
 

@@ -6,7 +6,7 @@ use larkspur_protocol::{
     SyncKind, Write,
 };
 
-use super::{Scheduled, World, host::Amnesia, trace::Brief};
+use super::{Scheduled, World, copies::heights_of, host::Amnesia, trace::Brief};
 use crate::{
     Fault, Path, Promise,
     bandwidth::{Connection, wire_bytes},
@@ -262,7 +262,7 @@ impl World<'_> {
             if let Record::Body(body) = record {
                 let block = Block::read(&mut body.parts[0].clone()).expect("it begins the body");
                 self.written_blocks.entry(block.rank()).or_default().insert(body.key);
-                self.log.bodies.add(body);
+                self.note_body(host, body);
             }
             if let Record::PartialBatch(batch, _) = record {
                 let verdict = self.log.on_written_in_part(member, batch);
@@ -288,6 +288,7 @@ impl World<'_> {
             _ => None,
         }));
         self.outcome.bare_batches += partial.len() as u64;
+        let heights = heights_of(&write);
         let verdict = self.hosts[host]
             .disk
             .commit(write)
@@ -296,6 +297,7 @@ impl World<'_> {
             })
             .and_then(|()| derived.map_or(Ok(()), |height| self.check_ids_known(host, height)));
         self.judge(verdict);
+        self.count_copies(host, heights);
     }
 
     fn serve(&mut self, host: usize, to: MemberId, (from, count, bare_parts): (Height, u8, bool)) {
