@@ -5,16 +5,23 @@
 
 use larkspur_proof::{MemberId, MemberSet};
 
-use crate::context::Context;
+use crate::{Load, context::Context};
 
 /// Requests for a lane's bundles count together if they come within this time of the first. It is also
 /// how long a lane loses its advance the first time, as an honest member's link can stall too.
 const SHORT_PAUSE_MS: u64 = 2_000;
 
+/// With manifests, a lane's advance grows to at most this many times the usual one.
+const MOST_TIMES: usize = 4;
+
 /// The most that a lane may put at risk. So f lanes together get half of a full block. At its least,
 /// twenty copies of that take 170 ms on a link of 1 Gbit/s, which the deadline allows for.
-pub fn advance_bytes(cx: &Context) -> usize {
-    cx.optimistic_bytes() / cx.committee.max_faulty().max(1)
+///
+/// That is about 45 ms of an even load, and acknowledgements take longer. A vote with manifests waits for
+/// one more message (V11), so to make up for that a lane then gets half of its recent growth (L12).
+pub fn advance_bytes(cx: &Context, growth: Load) -> usize {
+    let usual = cx.optimistic_bytes() / cx.committee.max_faulty().max(1);
+    if cx.takes_manifests() { (growth.bytes / 2).clamp(usual, MOST_TIMES * usual) } else { usual }
 }
 
 /// Who has lately had to ask for one lane's bundles.

@@ -36,14 +36,14 @@ impl Mempool {
     /// The bundles for a child of `parent` (L3, L8).
     pub fn select(&mut self, cx: &Context, safety: &Safety, parent: &ChainState) -> Selection {
         let (committed, now_ms) = (&safety.committed_state().cursors, cx.clock.now_ms);
-        let most_bytes = advance_bytes(cx);
         let lanes = self.pool.lanes.iter().zip(committed.iter().zip(&parent.cursors));
         let left = |(lane, (&from, &to)): (&PooledLane, (&Cursor, &Cursor))| match lane
             .shortage
             .is_paused(now_ms)
         {
             true => 0,
-            false => most_bytes.saturating_sub(lane.at_risk_bytes(from, to)),
+            false => advance_bytes(cx, lane.growth.peak(now_ms))
+                .saturating_sub(lane.at_risk_bytes(from, to)),
         };
         let limits = (cx.full_block(), lanes.map(left).collect());
         let budgets = Budgets::after(cx, safety, &self.pool.lanes, parent.ballot.block);
