@@ -153,3 +153,6 @@ impl Safety {
         is_parent_stored && (unstored.is_empty() || (counts_claims && have_others_stored()))
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -18,7 +18,7 @@ const START_MS: u64 = 1_500;
 const RELEASED_MS: u64 = 302_000;
 
 /// With this floor.
-struct NoIds(Height);
+pub(super) struct NoIds(pub Height);
 
 impl IdIndex for NoIds {
     fn are_known(&self, ids: &[&TxId]) -> Result<Vec<bool>, IndexFailure> {
@@ -41,18 +41,25 @@ fn start(safety_state: Option<Bytes>, certified: Option<Batch>) -> Safety {
 }
 
 fn start_with(ids: NoIds, safety_state: Option<Bytes>, certified: Option<Batch>) -> Safety {
-    let Fixture { committee, mut identities, mut certifiers, .. } = Fixture::new(4);
+    let recovered =
+        Recovered { safety_state, certified: certified.map(Into::into), ..Recovered::default() };
+    member_of(Fixture::new(4), MemberId(0), ids, (recovered, false))
+}
+
+pub(super) fn member_of(
+    Fixture { committee, mut identities, mut certifiers, .. }: Fixture,
+    me: MemberId,
+    ids: NoIds,
+    (recovered, is_first_start): (Recovered, bool),
+) -> Safety {
+    let (identity, certifying) = (identities.remove(me.index()), certifiers.remove(me.index()));
     let setup = SafetySetup {
-        is_first_start: false,
-        me: MemberId(0),
-        keys: Box::new(Keys { identity: identities.remove(0), certifying: certifiers.remove(0) }),
+        is_first_start,
+        me,
+        keys: Box::new(Keys { identity, certifying }),
         verify: Box::new(Verifier::new(committee.clone(), [0; 32])),
         ids: Box::new(ids),
-        recovered: Recovered {
-            safety_state,
-            certified: certified.map(Into::into),
-            ..Recovered::default()
-        },
+        recovered,
         rng: ChaCha20Rng::from_seed([0; 32]),
         committees: committee.into(),
     };
