@@ -20,6 +20,7 @@ mod ledger_reads;
 mod links;
 mod metrics;
 pub mod operator;
+mod owed;
 mod plans;
 mod pool;
 mod progress;

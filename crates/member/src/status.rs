@@ -85,6 +85,10 @@ pub struct Status {
     pub stall: Option<String>,
     /// A height of the chunk that its pruning waits for archives to have, or 0.
     pub awaited_height: Height,
+    /// How many batches the store listed as owed (R23), and the height that it had then reached.
+    pub owed_in_store: (u64, Height),
+    /// The last batch that the replica has marked as owed. The store may not have it yet.
+    pub last_owed: Height,
     /// Its view.
     pub view: u64,
     /// Who leads that view.
@@ -121,6 +125,8 @@ impl Status {
             is_disk_full: false,
             stall: None,
             awaited_height: Height(0),
+            owed_in_store: (0, Height(0)),
+            last_owed: Height(0),
             view: 0,
             leader: MemberId(0),
             connected: MemberSet::default(),
@@ -135,10 +141,10 @@ impl Status {
     /// Goes on to another committee, and drops all that was said of the old one. Clients that are
     /// being held for the new replica stay so (N9).
     pub fn enter(&mut self, committee: Arc<Committee>, seat: Option<MemberId>) {
-        let Self { refusing, view, stale_at, is_disk_full, .. } = *self;
+        let Self { refusing, view, stale_at, is_disk_full, owed_in_store, last_owed, .. } = *self;
         let refusing = refusing.map(|it| if it == Code::NoSeat { Code::CatchingUp } else { it });
         let (final_round, fresh_until) = (self.final_round.take(), Some(Uptime::now()));
-        let new = Self::new(committee, seat);
+        let new = Self { owed_in_store, last_owed, ..Self::new(committee, seat) };
         *self = Self { refusing, view, stale_at, fresh_until, final_round, is_disk_full, ..new };
     }
 
@@ -162,6 +168,12 @@ impl Status {
     /// The round trip to each member, by its number. It is 0 where there is no link, and otherwise at least 1.
     pub(crate) fn round_trips_ms(&self) -> Vec<u64> {
         self.speeds.iter().map(|it| it.round_trip_ms.map_or(0, |ms| ms.max(1))).collect()
+    }
+
+    /// How many batches it may still owe (R23). Those on their way to the store all count.
+    pub(crate) fn owed_batches(&self) -> u64 {
+        let (listed, through) = self.owed_in_store;
+        listed + self.last_owed.0.saturating_sub(through.0)
     }
 
     /// Why no transaction is taken now.
@@ -199,8 +211,9 @@ impl Status {
             }
             Role::Seated(_) => {
                 let code = self.trouble().or((!self.voting).then_some(Code::CatchingUp));
-                // It takes transactions meanwhile, so no refusal has this name.
-                code.map(Code::name).or(self.abstaining.then_some("abstaining"))
+                // It takes transactions meanwhile, so no refusal has these names.
+                let owing = (self.owed_batches() > 0).then_some("owes_batches");
+                code.map(Code::name).or(owing).or(self.abstaining.then_some("abstaining"))
             }
         }
     }
@@ -236,6 +249,16 @@ mod tests {
             let status = Status { refusing, voting: true, is_clock_disputed: true, ..new.clone() };
             assert_eq!(status.unready(), Some("clock_disputed"));
         }
+    }
+
+    #[test]
+    fn a_member_is_not_ready_until_its_store_has_seen_and_cleared_every_owed_batch() {
+        let new = Status::new(Fixture::new(4).committee, Some(MemberId(0)));
+        let working = Status { refusing: None, voting: true, last_owed: Height(9), ..new };
+        let unready = [(0, 8), (1, 9), (0, 9)].map(|(count, through)| {
+            Status { owed_in_store: (count, Height(through)), ..working.clone() }.unready()
+        });
+        assert_eq!(unready, [Some("owes_batches"), Some("owes_batches"), None]);
     }
 
     #[test]

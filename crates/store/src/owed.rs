@@ -1,10 +1,50 @@
-//! The batches that a member must have whole before it is ready (W29).
+//! The batches that a member must have whole before it is ready (W30).
 
-use std::ops::RangeInclusive;
+use std::{
+    ops::RangeInclusive,
+    sync::{Mutex, Weak},
+};
 
-use larkspur_proof::Height;
+use larkspur_chain::{PartialBatch, Record};
+use larkspur_proof::{Batch, Height};
 
-use crate::{catalog, reader::Reader};
+use crate::{
+    catalog,
+    error::{Error, NO_PANIC},
+    reader::Reader,
+    writer::Head,
+};
+
+/// Adds the payloads that certified batches lack, beside the store's owner. It does nothing once the
+/// writer has been dropped.
+#[derive(Clone)]
+pub struct Completer {
+    pub(crate) reader: Reader,
+    pub(crate) head: Weak<Mutex<Head>>,
+}
+
+impl Completer {
+    /// Durably stores the parts of `batch` that are bare here (W27), and takes it off the list of owed
+    /// batches. The safety state stays as it is.
+    pub fn complete(&self, batch: &Batch) -> Result<(), Error> {
+        let height = batch.header().height;
+        let (Some(head), Some(own)) = (self.head.upgrade(), self.reader.header(height)?) else {
+            return Ok(());
+        };
+        if own != *batch.header() {
+            return Err(Error::Misfit("the log has another batch at that height"));
+        }
+        let held = self.reader.whole_part_numbers(height)?.unwrap_or_default();
+        let mut lacking = PartialBatch::whole(batch);
+        lacking.retain(|number| held.binary_search(&number).is_err());
+        if batch.entries.parts().is_some_and(|all| held.len() < all.len()) {
+            let append = |head: &mut Head| head.append_records(&[Record::Parts(lacking)], None);
+            head.lock().expect(NO_PANIC).unless_failed(append)?;
+        }
+        self.reader.discharge(height..=height);
+        Ok(())
+    }
+}
 
 /// A start lists every certified batch that was marked when it was written. None of these blocks.
 impl Reader {

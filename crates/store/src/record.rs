@@ -62,7 +62,7 @@ pub struct BatchInfo {
     pub count: u32,
     /// 0 if the batch is empty.
     pub last_expiry_ms: u64,
-    /// Whether the batch was owed when it was written (W29).
+    /// Whether the batch was owed when it was written (W30).
     pub is_owed: bool,
 }
 

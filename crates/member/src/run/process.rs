@@ -6,7 +6,7 @@ use futures::FutureExt;
 use larkspur_api::budget::Budget;
 use larkspur_archive::Custody;
 use larkspur_base::{Base, Node, WholeBatches};
-use larkspur_proof::{Committee, Committees};
+use larkspur_proof::{Committee, Committees, Height};
 use larkspur_protocol::{Load, OldLane, Recovered};
 use larkspur_store::{Ids, OpeningsFile, Reader, Store, Writer};
 use parking_lot::Mutex;
@@ -65,6 +65,7 @@ pub(super) struct Process<'a> {
     /// Runs all that must never hold up a vote.
     pub side: &'a Handle,
     pub pool: Pool,
+    pub budget: Budget,
     pub writer: Arc<Mutex<Writer>>,
     pub reader: Reader,
     pub holders: Arc<Holders>,
@@ -105,7 +106,8 @@ impl Member<'_> {
         let (submitter, queue) = mpsc::channel(WAITING_SUBMISSIONS);
         let newest = epochs.known().newest().clone();
         let seat = self.keys.seat_in(&newest).map(|seat| seat.me);
-        let status = watch::Sender::new(Status::new(newest, seat));
+        let owed_in_store = (reader.owed_batches(), Height(0));
+        let status = watch::Sender::new(Status { owed_in_store, ..Status::new(newest, seat) });
 
         let listed_url = epochs.known().newest().file().ledger.url.clone();
         let ledger_url = config.ledger_url.clone().unwrap_or(listed_url);
@@ -148,7 +150,7 @@ impl Member<'_> {
             ids: ids.clone(),
             openings: openings.kept().clone(),
             submissions: submitter,
-            budget,
+            budget: budget.clone(),
             pool: pool.clone(),
             status: status.subscribe(),
             registry,
@@ -171,6 +173,7 @@ impl Member<'_> {
             main,
             side,
             pool,
+            budget,
             writer,
             reader,
             holders,
@@ -306,6 +309,9 @@ impl Process<'_> {
         known: &'a Arc<Committees>,
         witness: Reports,
     ) -> background::Context<'a> {
+        let writer = self.writer.lock();
+        let (repairer, completer) = (writer.repairer(), writer.completer());
+        drop(writer);
         background::Context {
             committees: known,
             config: self.member.config,
@@ -316,7 +322,10 @@ impl Process<'_> {
             reader: &self.reader,
             holders: &self.holders,
             whole: &self.whole,
-            repairer: self.writer.lock().repairer(),
+            repairer,
+            completer,
+            custody: self.custody(),
+            budget: &self.budget,
             status: &self.status,
             metrics: &self.metrics,
         }

@@ -4,6 +4,7 @@
 //! hold those. All of them lie below its fresh block. So by default it takes every batch whole up to
 //! there. With fewer copies no peer may have a whole batch, so it takes bare parts and marks them.
 
+use larkspur_chain::{HeldEntries, Log};
 use larkspur_proof::{Committee, Height};
 
 use super::Safety;
@@ -19,7 +20,7 @@ impl Safety {
         self.committee_at(height).has_fewer_copies()
     }
 
-    /// The last batch that has been marked as owed since the start, or 0.
+    /// The last owed batch of those that have had no certificate on disk since the start, or 0.
     pub fn last_owed(&self) -> Height {
         self.last_owed
     }
@@ -43,4 +44,11 @@ impl Safety {
         let closing = closings.find(|closing| height <= closing.height);
         closing.map_or(&self.committee, |closing| committees.nearest(closing.epoch))
     }
+}
+
+/// The last uncertified batch that is owed, or 0.
+pub(super) fn last_owed_in(log: &Log) -> Height {
+    let is_owed = |it: &HeldEntries| matches!(it, HeldEntries::Partial(it) if it.is_owed());
+    let last = log.uncertified().iter().rfind(|batch| is_owed(&batch.entries));
+    last.map_or(Height(0), |batch| batch.header.height)
 }

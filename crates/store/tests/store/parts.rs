@@ -435,3 +435,22 @@ fn owed_batches_are_listed_once_certified_and_again_after_every_restart() {
     let read = store.reader.partial_batch(Height(4)).unwrap().unwrap();
     assert!(read.is_owed() && read.header().count == 5);
 }
+
+#[test]
+fn completing_a_batch_stores_its_bare_parts_and_leaves_the_safety_state() {
+    let disk = Disk::new();
+    let (mut store, mut owed) = (open(&disk), partial(&PARTED[0], 0b010));
+    owed.mark_owed();
+    let first = write(vec![Record::partial(&owed), certificate(&PARTED[0])]);
+    store.writer.commit(&first).unwrap();
+    let (completer, rival) = (store.writer.completer(), FIXTURE.log().append(5, Vec::new()));
+    assert!(matches!(completer.complete(&rival), Err(Error::Misfit(_))));
+    assert_eq!(store.reader.owed_batches(), 1);
+    completer.complete(&PARTED[0]).unwrap();
+    assert_eq!(store.reader.owed_batches(), 0);
+    drop((store, completer));
+
+    let store = open(&disk);
+    assert_eq!(store.reader.batch(Height(1)).unwrap().as_ref(), Some(&PARTED[0]));
+    assert_eq!(store.recovered.safety_state, Some(first.safety_state));
+}

@@ -1,0 +1,103 @@
+//! Fetching the batches that a member owes after a start (R23), and saying how many are left.
+
+use std::{convert::Infallible, sync::Arc, time::Duration};
+
+use futures::{StreamExt, stream};
+use larkspur_api::budget::Budget;
+use larkspur_archive::Custody;
+use larkspur_base::{BaseLedger, WholeBatches};
+use larkspur_proof::{Committee, Height, MemberId};
+use larkspur_store::Completer;
+use tokio::{sync::watch, task::spawn_blocking, time::sleep};
+
+use crate::Status;
+
+/// How often the store's list is looked at.
+const LOOK_INTERVAL: Duration = Duration::from_millis(100);
+/// Between two checks of what is kept, and two attempts at a batch that nobody could supply.
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// How many batches are fetched at once. It leaves the reader turns for clients.
+const FETCHES: usize = 3;
+
+pub struct Debtor {
+    pub whole: WholeBatches,
+    pub budget: Budget,
+    pub completer: Completer,
+    pub ledger: Arc<dyn BaseLedger>,
+    pub custody: Custody,
+    pub committee: Arc<Committee>,
+    pub me: Option<MemberId>,
+    pub status: watch::Sender<Status>,
+}
+
+impl Debtor {
+    pub async fn run(self) -> Infallible {
+        tokio::select! {
+            never = self.report() => never,
+            never = self.discharge_what_is_kept() => never,
+            never = self.fetch_all() => never,
+        }
+    }
+
+    async fn report(&self) -> Infallible {
+        let log = self.whole.log();
+        loop {
+            // The height comes first, so that the count covers every batch up to there.
+            let through = log.heights().map_or(Height(0), |held| *held.end());
+            let count = log.owed_batches();
+            self.status.send_if_modified(|status| {
+                let before = status.owed_batches();
+                status.owed_in_store = (count, through);
+                match (before, status.owed_batches()) {
+                    (0, 1..) => tracing::info!("fetching the payloads that this start owes"),
+                    (1.., 0) => tracing::info!("every owed batch is whole here, or kept elsewhere"),
+                    _ => return false,
+                }
+                true
+            });
+            sleep(LOOK_INTERVAL).await;
+        }
+    }
+
+    /// A batch that is kept elsewhere (X13) no longer depends on this member's copy.
+    async fn discharge_what_is_kept(&self) -> Infallible {
+        let (log, mut custody) = (self.whole.log(), self.custody.clone());
+        loop {
+            let settled = self.ledger.kept_round().map_or(Height(0), |it| it.header.settled_height);
+            if log.last_owed_below(settled.next()).is_some() {
+                let kept = custody.check(&self.committee, self.me).await;
+                log.discharge(Height(0)..=kept.of_settled(settled));
+                sleep(RETRY_INTERVAL).await;
+            }
+            sleep(LOOK_INTERVAL).await;
+        }
+    }
+
+    /// The newest go first, as they will be the last to be kept.
+    async fn fetch_all(&self) -> Infallible {
+        let log = self.whole.log();
+        loop {
+            // Until it has caught up, the member needs its link for the ids.
+            _ = self.status.subscribe().wait_for(|it| it.voting || it.standby().is_some()).await;
+            let newest = log.last_owed_below(Height(u64::MAX));
+            let owed = stream::unfold(Height(u64::MAX), async |below| {
+                log.last_owed_below(below).map(|height| (height, height))
+            });
+            owed.for_each_concurrent(FETCHES, |height| self.fetch(height)).await;
+            let has_failed = newest.is_some_and(|it| log.last_owed_below(it.next()).is_some());
+            sleep(if has_failed { RETRY_INTERVAL } else { LOOK_INTERVAL }).await;
+        }
+    }
+
+    async fn fetch(&self, height: Height) {
+        let fetched = self.whole.fetch_in_turn(height, self.budget.clone()).await;
+        let completer = self.completer.clone();
+        let stored = match fetched {
+            Ok(batch) => spawn_blocking(move || completer.complete(&batch)).await,
+            Err(refusal) => return tracing::debug!(%height, %refusal, "an owed batch did not come"),
+        };
+        if let Ok(Err(error)) = stored {
+            tracing::warn!(%height, %error, "an owed batch could not be stored");
+        }
+    }
+}
