@@ -21,11 +21,12 @@ export class Members {
       item.className = certified?.signers.includes(number) ? `${state} signed` : state;
       item.title = `Member ${number}${state === "down" ? ": not connected" : ""}`;
     });
-    const { epoch, members, quorum } = this.committee;
+    const { epoch, members, quorum, copies } = this.committee;
     const notes = [
       up ? `${up.size} of ${members.length} up` : `${members.length} members`,
       `${quorum} make a quorum`,
     ];
+    if (copies !== undefined) notes.push(`${copies} store each payload`);
     if (epoch > 1n) notes.unshift(`epoch ${epoch}`);
     if (leader !== undefined && view !== undefined) {
       notes.push(`${members[leader]?.name} leads view ${whole(view)}`);

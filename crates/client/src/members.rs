@@ -28,6 +28,8 @@ pub struct MemberStatus {
     pub voting: bool,
     /// Whether it casts no vote until the next view, as after a start.
     pub abstaining: bool,
+    /// With fewer copies, how many batches it must still have whole before it is ready.
+    pub owed_batches: u64,
     /// The view that it is in.
     pub view: u64,
     /// Who leads that view.
@@ -86,6 +88,7 @@ impl Client {
             answered_in,
             voting: status.voting,
             abstaining: status.abstaining,
+            owed_batches: status.owed_batches,
             epoch: status.epoch,
             release: status.release,
             protocol: status.protocol,

@@ -70,6 +70,7 @@ fn state(status: &MemberStatus) -> &'static str {
     match status {
         MemberStatus { refusing: Some(refusal), .. } => refusal.code.name(),
         MemberStatus { voting: false, .. } => "catching_up",
+        MemberStatus { owed_batches: 1.., .. } => "owes_batches",
         MemberStatus { abstaining: true, .. } => "abstaining",
         _ => "ready",
     }

@@ -98,6 +98,7 @@ impl Member for Service {
             voting: status.voting,
             awaited_height: status.awaited_height.0,
             abstaining: status.abstaining,
+            owed_batches: status.owed_batches(),
             view: status.view,
             leader: status.leader.0.into(),
             certified_header: shared

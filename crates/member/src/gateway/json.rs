@@ -51,6 +51,8 @@ pub(super) struct MemberStatus {
     voting: bool,
     /// Whether it casts no vote until the next view, as after a start.
     abstaining: bool,
+    /// With fewer copies, how many batches it must still have whole before it is ready.
+    owed_batches: u64,
     /// Its view.
     view: u64,
     /// Who leads that view.
@@ -91,6 +93,7 @@ impl From<&Shared> for MemberStatus {
             refusing: status.trouble().map(|code| Refusal::from(code).into()),
             voting: status.voting,
             abstaining: status.abstaining,
+            owed_batches: status.owed_batches(),
             view: status.view,
             leader: status.leader.0.into(),
             certified: shared.log.newest().map(|newest| BatchSummary::new(&newest, None)),

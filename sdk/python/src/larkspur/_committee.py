@@ -95,6 +95,8 @@ class Committee:
     ledger_successions: tuple[Succession, ...] = field(default=(), repr=False)
     retired_ledger_keys: tuple[TrustedKey, ...] = field(default=(), repr=False, compare=False)
     """Oldest first. Only a committee that was learnt from closing proofs has any."""
+    copies: int | None = None
+    """How many members store each payload, if the file says so. Otherwise a quorum does."""
 
     @classmethod
     def load(cls, path: str | os.PathLike[str]) -> Self:
@@ -110,6 +112,7 @@ class Committee:
             protocol = _integer(file.pop("protocol"), 32)
         schemes, successions = _take_keys_of_version_3(file)
         _require(schemes is None or protocol is not None, "a protocol in version 3")
+        copies = _integer(file.pop("copies"), 32) if schemes and "copies" in file else None
         version, network, epoch, parameters, ledger, members = _fields(
             file, "version network epoch parameters ledger members"
         )
@@ -126,6 +129,7 @@ class Committee:
         committee = cls(
             *fields, ledger_key, ledger_url, proven, protocol, contract, schemes, successions
         )
+        committee = replace(committee, copies=copies)
         committee._check_keys()
         fits = protocol is not None and committee.parameters.max_payload_bytes <= 65_536
         _require(fits or not contract, "version 2 and payloads of at most 64 KiB, with a contract")
@@ -177,6 +181,8 @@ class Committee:
             codes = bytes(SCHEME_CODES[scheme] for scheme in self.schemes)
             tag, kind = b"committee-details/v2", codes + self.ledger_key_number.to_bytes(4)
         details = [self.protocol.to_bytes(4), kind, self._ledger_id(), *identities]
+        if self.copies is not None:
+            details.append(self.copies.to_bytes(4))
         parts += [tagged_hash(tag, b"".join(details)), *keys]
         return tagged_hash(b"committee/v3", b"".join(parts))
 

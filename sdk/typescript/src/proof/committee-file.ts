@@ -57,6 +57,8 @@ export interface CommitteeFile {
   );
   /** Only a file of version 3 names them. */
   readonly schemes: Schemes | undefined;
+  /** How many members store each payload, if a file of version 3 says so. Otherwise a quorum does. */
+  readonly copies: number | undefined;
   /** The latest successions of the ledger's key. The last names the present one. */
   readonly ledgerSuccessions: readonly Succession[];
   readonly members: readonly Member[];
@@ -124,6 +126,7 @@ export function parseCommitteeFile(source: string): CommitteeFile {
           ledger: scheme(field("ledger")),
         }))
       : undefined,
+    copies: isThird && keys.includes("copies") ? u32(field("copies")) : undefined,
     ledgerSuccessions: isThird ? list(field("ledger_successions")).map(succession) : [],
     members: list(field("members")).map((member) =>
       object(member, (field) => ({

@@ -42,6 +42,7 @@ export class Committee implements CommitteeFile {
   readonly parameters: Parameters;
   readonly ledger: CommitteeFile["ledger"];
   readonly schemes: Schemes | undefined;
+  readonly copies: number | undefined;
   readonly ledgerSuccessions: readonly Succession[];
   readonly members: readonly Member[];
   /** f: how many members may be faulty. */
@@ -88,6 +89,7 @@ export class Committee implements CommitteeFile {
     this.parameters = file.parameters;
     this.ledger = file.ledger;
     this.schemes = file.schemes;
+    this.copies = file.copies;
     this.ledgerSuccessions = file.ledgerSuccessions;
     this.members = file.members;
     this.maxFaulty = Math.floor((file.members.length - 1) / 3);
@@ -278,7 +280,8 @@ function fingerprint(file: CommitteeFile): Hex {
     const entries = identities.flatMap((identity, member) => [identity, keys[member]!]);
     return hash("committee", concatBytes(front, ledgerBytes, ...entries));
   }
-  const details = concatBytes(u32(protocol), ledgerKind, ledgerBytes, ...identities);
+  const copies = file.copies === undefined ? [] : [u32(file.copies)];
+  const details = concatBytes(u32(protocol), ledgerKind, ledgerBytes, ...identities, ...copies);
   const digest = hexToBytes(hash(schemes ? "committee-details/v2" : "committee-details", details));
   return hash("committee/v3", concatBytes(front, digest, ...keys));
 }

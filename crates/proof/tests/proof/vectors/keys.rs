@@ -531,6 +531,16 @@ fn committee_files(story: &Keys) -> Vec<Value> {
         with("version 3", GOOD, &|_| ()),
         with("with an ML-DSA ledger", GOOD, &|it| it.clone_from(&third)),
         with("with a contract", GOOD, &|it| contract(it, "contract")),
+        with("with copies", GOOD, &|it| it["copies"] = 3.into()),
+        with("with copies that no member would take", GOOD, &|it| it["copies"] = 0.into()),
+        with("with the most copies", GOOD, &|it| it["copies"] = u32::MAX.into()),
+        with("copies that are no u32", BAD, &|it| it["copies"] = (1_u64 << 32).into()),
+        with("copies in a string", BAD, &|it| it["copies"] = "3".into()),
+        with("null for the copies", BAD, &|it| it["copies"] = Value::Null),
+        with("copies in version 2", BAD, &|it| {
+            remove(it, &new_keys);
+            (it["version"], it["copies"]) = (2.into(), 3.into());
+        }),
         with("ML-DSA for a contract", BAD, &|it| contract(it, "ml-dsa-65")),
         with("called version 2", "version", &|it| it["version"] = 2.into()),
         with("called version 4", "version", &|it| it["version"] = 4.into()),
