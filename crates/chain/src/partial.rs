@@ -43,6 +43,12 @@ impl PartialBatch {
         partial
     }
 
+    /// The same batch as it is sent to a peer that catches up: with every part bare, and not owed.
+    pub fn to_bare(&self) -> Self {
+        let slots = PartialEntries::new(self.entries().clone(), self.leading().to_vec());
+        Self { certified: self.certified.clone(), checkpoint: self.checkpoint.clone(), slots }
+    }
+
     /// The batch without its certificate.
     pub fn uncertified(&self) -> UncertifiedBatch<PartialEntries> {
         let (header, checkpoint) = (self.header().clone(), self.checkpoint.clone());

@@ -311,11 +311,9 @@ impl World<'_> {
                 (HeldBatch::Whole(batch), true) => {
                     Some(Message::PartialBatch(PartialBatch::bare(batch)))
                 }
-                (HeldBatch::Partial(batch), _) => bare_parts.then(|| {
-                    let mut bare = batch.clone();
-                    bare.retain(|_| false);
-                    Message::PartialBatch(bare)
-                }),
+                (HeldBatch::Partial(batch), _) => {
+                    bare_parts.then(|| Message::PartialBatch(batch.to_bare()))
+                }
             });
             let Some(answer) = answer else {
                 let is_pruned = self.scenario.prunes && disk.first() > Some(height);
