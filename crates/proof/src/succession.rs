@@ -136,6 +136,17 @@ impl LedgerSignature {
         Succession::last_number(self.successions())
     }
 
+    /// Whether it claims to be by this key or one of its successors, and not by a rival (H3).
+    fn claims_descent(&self, (number, key): (u32, &LedgerKey)) -> bool {
+        let is_rival = |it: &Succession| it.number == number && it.key != *key;
+        self.key_number() >= number && !self.successions().iter().any(is_rival)
+    }
+
+    /// Whether it claims to be by a key that `committee` has retired, or by a rival of its key.
+    pub fn is_by_retired_key(&self, committee: &Committee) -> bool {
+        committee.ledger_key().is_ok_and(|current| !self.claims_descent(current))
+    }
+
     /// How many bytes it has besides the 64 of a short one.
     pub fn extra_bytes(&self) -> usize {
         let Self::Long { successions, signature } = self else { return 0 };
@@ -159,11 +170,11 @@ impl LedgerSignature {
         what: &'static str,
     ) -> Result<(), Error> {
         let current = committee.ledger_key()?;
-        let (trusted, last_date) = if self.key_number() >= current.0 {
+        let (trusted, last_date) = if self.claims_descent(current) {
             (current, None)
         } else {
             let mut all = committee.retired_ledger_keys().iter();
-            let retired = all.rfind(|it| it.number <= self.key_number());
+            let retired = all.rfind(|it| self.claims_descent((it.number, &it.key)));
             retired.map(|it| ((it.number, &it.key), Some(it.last))).ok_or(Error::RetiredKey)?
         };
         let key = Succession::follow(committee.network(), trusted, self.successions())?;

@@ -13,7 +13,6 @@ import {
   type LedgerProof,
   type Placed,
 } from "./proof/settlement.js";
-import { keyNumber } from "./proof/succession.js";
 
 /** What a `.lksp` or `.lkpc` file says, unverified. */
 export function claimOf(file: Uint8Array): Placed {
@@ -29,7 +28,7 @@ export function reanchorer(
   round: FinalRound,
   body: Json,
 ): (claims: readonly Placed[], headerPath: Uint8Array) => (LedgerProof | undefined)[] {
-  const isPresent = keyNumber(round.signature) >= committees.newest.ledgerKeyNumber;
+  const isPresent = !committees.newest.hasRetiredSigner(round.signature);
   ensure(isPresent, "retired_key", "the server's round is signed by a retired key");
   const encoded = binary(body, "final_round");
   const join = (claim: Placed, headerPath: Uint8Array) => {

@@ -118,7 +118,7 @@ impl Ledger {
         shown: ForcedReceipt,
     ) -> Result<Shown, Refusal> {
         let (id, seen) = (shown.id, Seen { receipt: Some(shown.clone()), ..Seen::default() });
-        let (slot, key_number) = (shown.position, shown.signature.key_number());
+        let (slot, signature) = (shown.position, shown.signature.clone());
         let verify = move |ledger: &Self| is_retired(shown.verify(&ledger.committee()).map(drop));
         if self.blocking(connection, verify).await? {
             return Ok(Shown::Disowned);
@@ -133,16 +133,16 @@ impl Ledger {
                 }
             }
             // A retired key's receipt may be for a round that is not decided yet (H5).
-            let is_by_retired_key = key_number < ledger.committee().file().ledger_key_number();
+            let is_by_retired_key = signature.is_by_retired_key(&ledger.committee());
             Ok((is_by_retired_key || ledger.is_decided(&tip, slot.round))
                 .then_some(Shown::Disowned))
         };
-        let judge = || async move {
+        let judge = || async {
             // The slot first: if the writer has forgotten it, the tip that is read next has its round.
             if self.ask(|to| Command::Slot(id, to)).await? == Some(slot) {
                 return Ok(Some(Shown::Known));
             }
-            self.blocking(connection, judge_by_rounds).await
+            self.blocking(connection, judge_by_rounds.clone()).await
         };
         let judged =
             self.judge_or_catch_up(seen, judge, format!("a receipt for slot {slot}")).await?;

@@ -79,7 +79,8 @@ async fn it_starts_with_no_key_that_is_a_strangers_or_retired_or_a_rival() {
 #[tokio::test]
 async fn a_retired_key_can_neither_stop_the_ledger_nor_begin_a_catch_up() {
     let mut ledger = TestLedger::new();
-    let (thief, network) = (ledger.fixture.ledger.clone(), ledger.fixture.committee.network());
+    let network = ledger.fixture.committee.network();
+    let thieves = [ledger.key.clone(), successor(&ledger, Scheme::Ed25519, 9)];
     let (first, mut log) = (ledger.close().await, ledger.fixture.log());
     ledger.key = successor(&ledger, Scheme::Ed25519, 1);
     ledger.restart();
@@ -89,14 +90,15 @@ async fn a_retired_key_can_neither_stop_the_ledger_nor_begin_a_catch_up() {
     let [forced, other] = ledger.transactions();
     assert_eq!(ledger.force(&forced).await, Ok(Receipt(at(2, 0))));
 
-    for number in [1, 2, 9].map(Round) {
+    for (thief, number) in thieves.iter().flat_map(|it| [1, 2, 9].map(|number| (it, Round(number))))
+    {
         let header = RoundHeader { round: number, forced: 1, ..first.round.header.clone() };
-        let round = header.sign(&thief);
+        let round = header.sign(thief);
         assert_eq!(show(&ledger, SEEN_ROUND_HEADER, &round).await, Ok(()));
         let answer = ledger.client().witness(seen(&round)).await.unwrap().into_inner();
         assert!(LedgerSignature::from_bytes(answer.disowning).is_ok(), "it is told to forget it");
         for offset in [0, 5] {
-            let receipt = ForcedReceipt::sign(network, *other.id(), at(number.0, offset), &thief);
+            let receipt = ForcedReceipt::sign(network, *other.id(), at(number.0, offset), thief);
             assert_eq!(show(&ledger, SEEN_RECEIPT_HEADER, &receipt).await, Ok(()));
         }
     }

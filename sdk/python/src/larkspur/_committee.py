@@ -199,6 +199,12 @@ class Committee:
             raise Invalid("needs_chain", why)
         return self.ledger_key
 
+    def has_retired_signer(self, signature: bytes) -> bool:
+        """Whether a signature of the ledger claims to be by an earlier key, or by a rival."""
+        number, key = self.ledger_key_number, self.ledger_key
+        read = decode(signature, LedgerSignature.read)
+        return key is not None and not read.claims_descent(number, key)
+
     def require_ledger_signed(self, message: bytes, signature: bytes, date: Date) -> None:
         present = TrustedKey(self.ledger_key_number, self.require_ledger_key())
         known = (*self.retired_ledger_keys, present)

@@ -14,7 +14,6 @@ from ._crypto import EntryProof
 from ._encoding import Path, decode
 from ._errors import Invalid, require
 from ._ledger import FinalRound, SettlementProof
-from ._succession import key_number
 
 HeaderPaths = Callable[[list[int]], Awaitable[tuple[FinalRound, list[Path]] | None]]
 
@@ -40,7 +39,7 @@ async def reanchor(
     proofs: list[SettlementProof | None] = [None] * len(claims)
     while heights and (answer := await header_paths(heights)):
         final, paths = answer
-        is_present = key_number(final.signature) >= newest.ledger_key_number
+        is_present = not newest.has_retired_signer(final.signature)
         require(is_present, "retired_key", "the server's round is signed by a retired key")
         for height, path in zip(heights, paths, strict=False):
             for number in by_height[height]:

@@ -10,7 +10,7 @@ from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.mldsa import MLDSA65PublicKey
 
 from ._crypto import tagged, tagged_hash
-from ._encoding import Reader, decode
+from ._encoding import Reader
 from ._errors import require
 
 SCHEME_CODES = {"contract": 0, "ed25519": 1, "bls": 2, "ml-dsa-65": 3}
@@ -127,11 +127,16 @@ class LedgerSignature(NamedTuple):
             successions.append(Succession.read(each))
         return cls(signature, carried, tuple(successions))
 
+    def claims_descent(self, number: int, key: bytes) -> bool:
+        """Whether it claims to be by this key or one of its successors, and not by a rival."""
+        keys = {it.key for it in self.successions if it.number == number}
+        return last_number(self.successions) >= number and keys <= {key}
+
     def verify(
         self, network: bytes, known: Sequence[TrustedKey], message: bytes, date: Date
     ) -> None:
         """`known` has the oldest key first."""
-        earlier = [it for it in known if it.number <= last_number(self.successions)]
+        earlier = [it for it in known if self.claims_descent(it.number, it.key)]
         retired = "it is signed by a key that the ledger has retired"
         require(bool(earlier), "retired_key", retired)
         number, trusted, last = earlier[-1]
@@ -153,7 +158,3 @@ def take_signature(reader: Reader) -> bytes:
 
 def is_long(signature: bytes) -> bool:
     return len(signature) > len(_LONG_MARK)
-
-
-def key_number(signature: bytes) -> int:
-    return last_number(decode(signature, LedgerSignature.read).successions)

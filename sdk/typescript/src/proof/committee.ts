@@ -16,6 +16,7 @@ import { hash, POP, SIG } from "./crypto.js";
 import { ensure, ProofError } from "./error.js";
 import {
   checkLedgerSignature,
+  isByRetiredKey,
   type Dated,
   follow,
   lastNumber,
@@ -147,6 +148,11 @@ export class Committee implements CommitteeFile {
   #ledgerKey(): TrustedKey {
     ensure(this.ledger.key !== undefined, "needs_chain", NEEDS_CHAIN);
     return { number: this.ledgerKeyNumber, key: this.ledger.key };
+  }
+
+  /** @internal Whether a signature of the ledger claims to be by an earlier key, or by a rival. */
+  hasRetiredSigner(signature: Uint8Array): boolean {
+    return !this.ledger.contract && isByRetiredKey(signature, this.#ledgerKey());
   }
 
   /** @internal `dates` are those of all that `message` is to prove. */

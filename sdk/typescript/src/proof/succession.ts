@@ -135,8 +135,14 @@ export function isLong(signature: Uint8Array): boolean {
   return signature.length > SHORT_BYTES;
 }
 
-export function keyNumber(signature: Uint8Array): number {
-  return lastNumber(decode(signature, readSignature).successions);
+/** Whether the successions claim to lead to this key or through it, and not past it to a rival. */
+function claimDescent(successions: readonly Succession[], { number, key }: TrustedKey): boolean {
+  const hasRival = successions.some((it) => it.number === number && it.key !== key);
+  return lastNumber(successions) >= number && !hasRival;
+}
+
+export function isByRetiredKey(signature: Uint8Array, present: TrustedKey): boolean {
+  return !claimDescent(decode(signature, readSignature).successions, present);
 }
 
 /** `known` has the oldest key first. `dates` are those of all that `message` is to prove. */
@@ -148,7 +154,7 @@ export function checkLedgerSignature(
   dates: readonly Dated[],
 ): void {
   const { signature, carried, successions } = decode(encoded, readSignature);
-  const trusted = known.filter(({ number }) => number <= lastNumber(successions)).at(-1);
+  const trusted = known.filter((it) => claimDescent(successions, it)).at(-1);
   const retired = "it is signed by a key that the ledger has retired";
   ensure(trusted !== undefined, "retired_key", retired);
   const key = follow(network, trusted, successions);

@@ -166,6 +166,7 @@ fn backwards(story: &Keys) -> Succession {
 fn final_rounds(story: &Keys) -> Cases {
     let header = |round: usize| story.rounds[round - 1].round.header.clone();
     let by = |key: &LedgerSecret| header(2).sign(key);
+    let abandoned = header(1).sign(&story.usurper(0));
     let first = &story.keys[1].successions()[0];
     let with = |succession: Succession| by(&claiming(Scheme::Ed25519, 101, &[succession]));
     let outsider = LedgerSecret::from(story.fixtures[0].sender.clone());
@@ -254,14 +255,27 @@ fn final_rounds(story: &Keys) -> Cases {
         ),
         (
             LEARNT,
-            case("a rival whom the retired key has appointed", &by(&story.usurper(0)), FORGED),
+            case("a rival whom the retired key has appointed", &by(&story.usurper(0)), RETIRED),
+        ),
+        (
+            LEARNT,
+            case(
+                "an old round by that rival, which the ledger may have tried first",
+                &abandoned,
+                GOOD,
+            ),
+        ),
+        (LEARNT_BOTH, case("that old round, two keys later", &abandoned, GOOD)),
+        (
+            SECOND,
+            case("that old round, to a verifier that pins the later file", &abandoned, RETIRED),
         ),
         (
             LEARNT,
             case(
                 "that rival's successor",
                 &by(&appoint(&story.usurper(0), story.network())),
-                FORGED,
+                RETIRED,
             ),
         ),
         (FIRST, case("appointed by a stranger", &by(&appoint(&outsider, story.network())), FORGED)),
