@@ -68,7 +68,7 @@ async fn check(committee: &Committee, args: CheckArgs) -> Result<Report> {
     let survey = Survey::take(committee, record::read(&args.record)?)?.await_slots(&read_faults()?);
     let limit = Duration::from_secs(args.timeout_seconds);
     let (inboxes, settled_height) = fetch::rounds(committee, &survey, limit).await?;
-    if committee.ledger.key().is_none() {
+    if committee.settles_on_a_contract() {
         tokio::time::sleep(OBSERVATION_DELAY).await;
     }
     let faults = read_faults()?;

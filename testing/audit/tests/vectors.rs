@@ -43,11 +43,43 @@ fn accepts_and_rejects_as_the_vectors_say() -> Result<()> {
 
 #[test]
 fn follows_epochs_as_their_vectors_say() -> Result<()> {
-    let vectors: Value =
-        serde_json::from_str(include_str!("../../../docs/spec/epoch-vectors.json"))?;
-    for section in
-        ["closing_proofs", "header_pairs", "preconfirmations", "batches", "settlement_proofs"]
-    {
+    follow(
+        include_str!("../../../docs/spec/epoch-vectors.json"),
+        &["closing_proofs", "header_pairs", "preconfirmations", "batches", "settlement_proofs"],
+    )
+}
+
+#[test]
+fn follows_the_ledgers_keys_as_their_vectors_say() -> Result<()> {
+    follow(
+        include_str!("../../../docs/spec/key-vectors.json"),
+        &[
+            "closing_proofs",
+            "final_rounds",
+            "inboxes",
+            "forced_receipts",
+            "forced_proofs",
+            "settlement_proofs",
+            "absence_proofs",
+        ],
+    )
+}
+
+#[test]
+fn gives_files_of_version_3_their_fingerprints() -> Result<()> {
+    let vectors: Value = serde_json::from_str(include_str!("../../../docs/spec/key-vectors.json"))?;
+    let files = vectors["committee_files"].as_array().expect("a section");
+    for item in files.iter().filter(|item| item["error"].is_null()) {
+        let fingerprint = Committee::from_json(text(item, "text"))?.fingerprint().map(hex::encode);
+        assert_eq!(fingerprint.as_deref(), Some(text(&item["expect"], "fingerprint")));
+    }
+    Ok(())
+}
+
+/// Each item of these sections names a verifier: a pinned file, and the closing proofs that it knows.
+fn follow(vectors: &str, sections: &[&str]) -> Result<()> {
+    let vectors: Value = serde_json::from_str(vectors)?;
+    for &section in sections {
         for item in vectors[section].as_array().expect("a section") {
             let (verifier, name) =
                 (&vectors["verifiers"][text(item, "committee")], text(item, "name"));

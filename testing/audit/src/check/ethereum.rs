@@ -6,7 +6,7 @@ use super::{CLOCK_SLACK_MS, Check, Checker};
 
 impl Checker<'_> {
     pub(super) fn is_on_ethereum(&self) -> bool {
-        self.committee.ledger.key().is_none()
+        self.committee.settles_on_a_contract()
     }
 
     /// Every round is the contract's, and nobody showed one before it was final (U2).

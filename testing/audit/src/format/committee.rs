@@ -4,13 +4,17 @@ use anyhow::{Context, Result, ensure};
 use blst::{BLST_ERROR, MultiPoint, min_sig};
 use serde::Deserialize;
 
-use super::{Digest, Header, ed25519, hash};
+use super::{
+    Digest, Header, decode, hash,
+    keys::{LedgerKey, Scheme, Succession},
+};
 
 const SIG: &[u8] = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 const POP: &[u8] = b"BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 
 #[derive(Deserialize)]
 pub struct Committee {
+    pub(super) version: u32,
     #[serde(with = "hex")]
     pub network: [u8; 8],
     pub epoch: u64,
@@ -18,6 +22,15 @@ pub struct Committee {
     pub parameters: Parameters,
     pub ledger: Ledger,
     pub members: Vec<Member>,
+    schemes: Option<Schemes>,
+    copies: Option<u32>,
+    #[serde(default)]
+    ledger_successions: Vec<String>,
+    #[serde(skip)]
+    pub(super) successions: Vec<Succession>,
+    /// A contract has none.
+    #[serde(skip)]
+    pub(super) ledger_key: Option<LedgerKey>,
     #[serde(skip)]
     keys: Vec<min_sig::PublicKey>,
     /// The committee of the epoch before and its closing header, unless this one was pinned.
@@ -58,7 +71,7 @@ pub struct Ledger {
 pub(super) enum Identity {
     StandIn {
         #[serde(with = "hex")]
-        key: [u8; 32],
+        key: Vec<u8>,
     },
     Contract {
         chain_id: u64,
@@ -67,28 +80,29 @@ pub(super) enum Identity {
     },
 }
 
-impl Ledger {
-    /// A contract has none.
-    pub fn key(&self) -> Option<[u8; 32]> {
-        match self.identity {
-            Identity::StandIn { key } => Some(key),
-            Identity::Contract { .. } => None,
-        }
-    }
-
-    pub(super) fn verify(&self, message: &[u8], signature: [u8; 64]) -> Result<()> {
-        ed25519(self.key().context("a contract signs nothing")?, message, signature)
-    }
-
+impl Identity {
     /// As the fingerprint has it.
     fn details(&self) -> Option<Vec<u8>> {
-        Some(match &self.identity {
-            Identity::StandIn { key } => [&[0], &key[..]].concat(),
-            Identity::Contract { chain_id, contract, round_seconds } => {
+        Some(match self {
+            Self::StandIn { key } => key.clone(),
+            Self::Contract { chain_id, contract, round_seconds } => {
                 let address = hex::decode(contract.strip_prefix("0x")?).ok()?;
-                [&[1], &chain_id.to_be_bytes()[..], &address, &round_seconds.to_be_bytes()].concat()
+                [&chain_id.to_be_bytes()[..], &address, &round_seconds.to_be_bytes()].concat()
             }
         })
+    }
+}
+
+#[derive(Clone, Copy, Deserialize)]
+pub(super) struct Schemes {
+    certifying: Scheme,
+    identity: Scheme,
+    ledger: Scheme,
+}
+
+impl Schemes {
+    pub(super) fn all(self) -> [Scheme; 3] {
+        [self.certifying, self.identity, self.ledger]
     }
 }
 
@@ -121,22 +135,61 @@ impl Committee {
             bls(&key, POP, certifying_key, &point(possession)?)?;
             committee.keys.push(key);
         }
+        committee.read_ledger_key()?;
         Ok(committee)
     }
 
-    /// The fingerprint of a file of version 2, which is all that a closing header can name.
+    fn read_ledger_key(&mut self) -> Result<()> {
+        ensure!(self.schemes.is_some() == (self.version >= 3), "schemes go with version 3");
+        for text in &self.ledger_successions {
+            self.successions.push(decode(&hex::decode(text)?, Succession::read)?);
+        }
+        let (scheme, last) = (self.schemes().ledger, self.successions.last().map(|it| &it.key));
+        if let Identity::StandIn { key } = &self.ledger.identity {
+            ensure!(key.len() == LedgerKey::length(scheme)?, "a key of another scheme");
+            let number = last.map_or(0, |last| last.number);
+            self.ledger_key = Some(LedgerKey { number, scheme, bytes: key.clone() });
+        }
+        ensure!(last.is_none() || last == self.ledger_key.as_ref(), "a succession to another key");
+        Ok(())
+    }
+
+    pub fn settles_on_a_contract(&self) -> bool {
+        matches!(self.ledger.identity, Identity::Contract { .. })
+    }
+
+    pub(super) fn schemes(&self) -> Schemes {
+        let ledger = if self.settles_on_a_contract() { Scheme::Contract } else { Scheme::Ed25519 };
+        self.schemes.unwrap_or(Schemes {
+            certifying: Scheme::Bls,
+            identity: Scheme::Ed25519,
+            ledger,
+        })
+    }
+
+    /// The fingerprint of a file of version 2 or 3, which is all that a closing header can name.
     pub fn fingerprint(&self) -> Option<Digest> {
-        let mut details = [&self.protocol?.to_be_bytes()[..], &self.ledger.details()?].concat();
+        let mut details = self.protocol?.to_be_bytes().to_vec();
+        let tag = if let Some(schemes) = self.schemes {
+            details.extend(schemes.all().map(|scheme| scheme as u8));
+            details.extend(self.ledger_key.as_ref().map_or(0, |key| key.number).to_be_bytes());
+            "larkspur/committee-details/v2"
+        } else {
+            details.push(self.settles_on_a_contract().into());
+            "larkspur/committee-details/v1"
+        };
+        details.extend(self.ledger.identity.details()?);
         for Member { name, identity_key, .. } in &self.members {
             details.extend(
                 [&(name.len() as u32).to_be_bytes(), name.as_bytes(), identity_key].concat(),
             );
         }
+        details.extend(self.copies.iter().flat_map(|copies| copies.to_be_bytes()));
         let mut fields = [self.network, self.epoch.to_be_bytes()].concat();
         for parameter in self.parameters.all() {
             fields.extend(u32::try_from(parameter).ok()?.to_be_bytes());
         }
-        fields.extend(hash("larkspur/committee-details/v1", &details));
+        fields.extend(hash(tag, &details));
         fields.extend(self.members.iter().flat_map(|member| &member.certifying_key));
         Some(hash("larkspur/committee/v3", &fields))
     }

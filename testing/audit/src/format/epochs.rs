@@ -36,10 +36,18 @@ impl Committee {
     }
 
     fn check_successor(&self, next: &Self) -> Result<()> {
-        ensure!(
-            (next.network, &next.ledger.identity) == (self.network, &self.ledger.identity),
-            "other network"
-        );
+        ensure!(next.network == self.network, "other network");
+        // H4.
+        let is_appointed = match &self.ledger_key {
+            Some(key) => {
+                Some(key.follow(self.network, &next.successions)?) == next.ledger_key.as_ref()
+            }
+            None => next.ledger.identity == self.ledger.identity,
+        };
+        ensure!(is_appointed, "another ledger");
+        ensure!(next.version >= self.version, "the version falls");
+        let mut schemes = self.schemes().all().into_iter().zip(next.schemes().all());
+        ensure!(schemes.all(|(old, new)| old.may_become(new)), "a scheme moves back");
         ensure!(Some(next.epoch) == self.epoch.checked_add(1), "not the next epoch");
         let limits = self.parameters.all().into_iter().zip(next.parameters.all());
         ensure!(limits.into_iter().all(|(old, new)| old <= new), "a parameter falls");

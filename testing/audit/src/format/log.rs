@@ -2,7 +2,10 @@
 
 use anyhow::{Result, ensure};
 
-use super::{Certified, Committee, Digest, Id, Input, Position, ed25519, hash, merkle, tagged};
+use super::{
+    Certified, Committee, Digest, Id, Input, LedgerSignature, Position, ed25519, hash, keys::Dates,
+    merkle, tagged,
+};
 
 pub struct Transaction<'a> {
     pub ledger_only: bool,
@@ -181,7 +184,7 @@ pub struct FinalRound {
     pub settled_digest: Digest,
     pub settled_log_time_ms: u64,
     pub digest: Digest,
-    pub signature: [u8; 64],
+    pub signature: LedgerSignature,
 }
 
 impl FinalRound {
@@ -201,18 +204,35 @@ impl FinalRound {
             settled_digest: input.array()?,
             settled_log_time_ms: input.u64()?,
             digest: hash("larkspur/round/v2", input.since(before)),
-            signature: input.array()?,
+            signature: LedgerSignature::read(input)?,
         })
     }
 
+    pub(super) fn dates(&self) -> Dates {
+        Dates {
+            round: self.round.max(self.settled_head.round),
+            height: self.settled_height,
+            time_ms: self.closed_ms.max(self.settled_log_time_ms),
+            expiry_ms: 0,
+        }
+    }
+
     pub fn verify(&self, committee: &Committee) -> Result<()> {
+        self.verify_for(committee, self.dates())
+    }
+
+    /// As part of a proof that speaks of these dates.
+    pub(super) fn verify_for(&self, committee: &Committee, dates: Dates) -> Result<()> {
         ensure!(self.network == committee.network, "wrong network");
-        if committee.ledger.key().is_none() {
+        if committee.settles_on_a_contract() {
             // The checker compares its digest with the contract's.
-            ensure!(self.signature == [0; 64], "a contract's round with a signature");
+            ensure!(
+                !self.signature.is_long() && self.signature.bytes == [0; 64],
+                "a contract's round with a signature"
+            );
             return Ok(());
         }
-        committee.ledger.verify(&tagged("larkspur/round/v2", &self.digest), self.signature)
+        self.signature.verify(committee, &tagged("larkspur/round/v2", &self.digest), dates)
     }
 }
 

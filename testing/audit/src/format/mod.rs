@@ -4,6 +4,7 @@ pub mod archive;
 mod committee;
 mod epochs;
 mod header;
+mod keys;
 mod log;
 pub mod merkle;
 mod proofs;
@@ -14,6 +15,7 @@ use sha2::{Digest as _, Sha256};
 
 pub use committee::{Committee, Seal};
 pub use header::{Certified, Header};
+pub use keys::LedgerSignature;
 pub use log::{Batch, FinalRound, Inbox, Transaction};
 pub use proofs::{ForcedProof, Preconfirmation, Receipt, SettlementProof, dead_id, evidence};
 

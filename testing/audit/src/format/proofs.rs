@@ -5,8 +5,8 @@ use std::time::UNIX_EPOCH;
 use anyhow::{Result, ensure};
 
 use super::{
-    Certified, Committee, FinalRound, Header, Id, Input, Position, Transaction, decode, merkle,
-    tagged,
+    Certified, Committee, FinalRound, Header, Id, Input, LedgerSignature, Position, Transaction,
+    decode, keys::Dates, merkle, tagged,
 };
 
 pub struct Preconfirmation<'a> {
@@ -43,6 +43,22 @@ impl<'a> Preconfirmation<'a> {
     }
 }
 
+/// The letters and version of a proof by the ledger. That is one higher if a signature is long.
+struct Version(u8);
+
+impl Version {
+    /// How far it is above `short`.
+    fn read(input: &mut Input, letters: &[u8], short: u8) -> Result<Self> {
+        input.expect(letters)?;
+        Ok(Self(input.array().map(|[version]| version.wrapping_sub(short))?))
+    }
+
+    fn fits(&self, signatures: &[&LedgerSignature]) -> Result<()> {
+        ensure!(self.0 == u8::from(signatures.iter().any(|it| it.is_long())), "wrong version");
+        Ok(())
+    }
+}
+
 pub struct Receipt {
     pub id: Id,
     pub position: Position,
@@ -51,11 +67,16 @@ pub struct Receipt {
 impl Receipt {
     pub fn open(bytes: &[u8], committee: &Committee) -> Result<Self> {
         decode(bytes, |input| {
-            input.expect(b"LKFR\x01")?;
+            let version = Version::read(input, b"LKFR", 1)?;
             let before = input.0;
             let receipt = Self { id: input.array()?, position: input.position()? };
             let signed = [&committee.network, input.since(before)].concat();
-            committee.ledger.verify(&tagged("larkspur/receipt/v1", &signed), input.array()?)?;
+            let signature = LedgerSignature::read(input)?;
+            version.fits(&[&signature])?;
+            let dates =
+                Dates { round: receipt.position.round.saturating_sub(1), ..Dates::default() };
+            let dates = dates.with_expiry_of(&receipt.id)?;
+            signature.verify(committee, &tagged("larkspur/receipt/v1", &signed), dates)?;
             Ok(receipt)
         })
     }
@@ -70,9 +91,10 @@ pub struct ForcedProof {
 impl ForcedProof {
     pub fn open(bytes: &[u8], committee: &Committee) -> Result<Self> {
         decode(bytes, |input| {
-            input.expect(b"LKFP\x02")?;
+            let version = Version::read(input, b"LKFP", 2)?;
             let (round, id, offset) = (FinalRound::read(input)?, input.array()?, input.u32()?);
-            round.verify(committee)?;
+            version.fits(&[&round.signature])?;
+            round.verify_for(committee, round.dates().with_expiry_of(&id)?)?;
             let (leaf, count) = (merkle::entry_leaf(&id), round.forced.into());
             let proved =
                 merkle::proves(input.path()?, leaf, offset.into(), count, round.forced_root);
@@ -91,14 +113,18 @@ pub struct SettlementProof {
 impl SettlementProof {
     pub fn open(bytes: &[u8], committee: &Committee) -> Result<Self> {
         decode(bytes, |input| {
-            input.expect(b"LKSP\x02")?;
+            let version = Version::read(input, b"LKSP", 2)?;
             let (round, header) = (FinalRound::read(input)?, Header::read(input)?);
-            round.verify(committee)?;
+            version.fits(&[&round.signature])?;
             header.check_settled(committee)?;
             let is_settled =
                 header.is_under(input.path()?, round.settled_height, round.settled_root);
             ensure!(is_settled, "bad path to the header");
             let id = input.array()?;
+            let mut dates = round.dates().with_expiry_of(&id)?;
+            dates.round = dates.round.max(header.first.round);
+            dates.time_ms = dates.time_ms.max(header.log_time_ms);
+            round.verify_for(committee, dates)?;
             Ok(Self { position: header.place(&id, input.u32()?, input.path()?)?, round, id })
         })
     }
@@ -107,14 +133,15 @@ impl SettlementProof {
 /// The id of the transaction that an absence proof shows to be dead.
 pub fn dead_id(bytes: &[u8], committee: &Committee) -> Result<Id> {
     decode(bytes, |input| {
-        input.expect(b"LKAP\x02")?;
-        let (round, signature) = (FinalRound::read(input)?, input.array()?);
+        let version = Version::read(input, b"LKAP", 2)?;
+        let (round, signature) = (FinalRound::read(input)?, LedgerSignature::read(input)?);
+        version.fits(&[&round.signature, &signature])?;
         let transaction = Transaction::read(input)?;
         round.verify(committee)?;
         transaction.verify(committee)?;
         let Transaction { id, expiry_ms, ledger_only, .. } = transaction;
         let message = tagged("larkspur/absence/v1", &[&round.digest[..], &id].concat());
-        committee.ledger.verify(&message, signature)?;
+        signature.verify(committee, &message, round.dates().with_expiry_of(&id)?)?;
         ensure!(round.closed_ms >= expiry_ms, "it can still be forced");
         ensure!(ledger_only || round.settled_log_time_ms >= expiry_ms, "it can still be sequenced");
         Ok(id)
