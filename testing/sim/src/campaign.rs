@@ -36,6 +36,8 @@ pub struct Summary {
     batches: u64,
     /// How many of them honest members stored with bare parts, once for each member.
     pub bare_batches: u64,
+    /// With fewer copies: how many disks were restored, and how many owed batches were fetched.
+    pub restored: (u64, u64),
     transactions: usize,
     /// The longest time from healing to recovery, and its seed.
     slowest: (u64, u64),
@@ -107,6 +109,8 @@ impl Summary {
         self.simulated_ms += outcome.ended_ms;
         self.batches += outcome.height.0;
         self.bare_batches += outcome.bare_batches;
+        self.restored.0 += outcome.restored_disks;
+        self.restored.1 += outcome.owed_batches;
         self.fingerprint ^= outcome.fingerprint;
         self.transactions += outcome.transactions;
         for (duty, stall) in outcome.stalls {
@@ -130,6 +134,9 @@ impl fmt::Display for Summary {
         }
         if self.bare_batches > 0 {
             writeln!(f, "{} batches were stored with bare parts", self.bare_batches)?;
+        }
+        if let (disks @ 1.., batches) = self.restored {
+            writeln!(f, "{disks} disks were restored, and {batches} owed batches fetched")?;
         }
         let seconds = self.simulated_ms / 1_000;
         writeln!(f, "{seconds} simulated seconds, {batches} batches, {transactions} transactions")?;

@@ -111,14 +111,14 @@ impl Scenario {
     }
 
     /// Draws the committees, and attackers for them. It comes before any fault is drawn.
-    pub(crate) fn draw_changes(&mut self, rng: &mut Rng) {
+    pub(crate) fn draw_changes(&mut self, sizes: [u8; 5], rng: &mut Rng) {
         self.size = self.size.min(7);
         let mut machines = 0..self.size as u8;
         for _ in 0..rng.within(1..=3) {
             // Mostly one member leaves or none, and now and then all do.
             let start = machines.start + rng.one_of(&[0, 0, 1, 1, 3, machines.len() as u8]);
             let start = if start > 7 { 0 } else { start };
-            machines = start..start + rng.one_of(&[4, 4, 4, 5, 7]);
+            machines = start..start + rng.one_of(&sizes);
             self.changes.push(Change {
                 raises_limits: rng.percent(30),
                 plan_lasts_ms: rng.one_of(&[100, 600_000, 600_000, 600_000]),

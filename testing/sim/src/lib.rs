@@ -13,6 +13,7 @@ mod clients;
 mod coverage;
 mod disk;
 mod draw;
+mod draw_copies;
 mod experiment;
 mod keys;
 mod ledger;

@@ -43,7 +43,7 @@ listed! {
 impl Kind {
     pub(crate) fn of(message: &Message) -> Self {
         match message {
-            Message::Bundle(_) => Self::Bundle,
+            Message::Bundle(_) | Message::Manifest(_) => Self::Bundle,
             Message::Acknowledgements(_) => Self::Acknowledgement,
             Message::Proposal(..) => Self::Proposal,
             Message::Vote(_) => Self::Vote,
@@ -55,6 +55,7 @@ impl Kind {
             Message::Report(..) => Self::Report,
             Message::Blocks(..)
             | Message::FetchedBundle(..)
+            | Message::FetchedManifest(..)
             | Message::FetchedInbox(_)
             | Message::Batch(_)
             | Message::PartialBatch(_) => Self::Fetched,

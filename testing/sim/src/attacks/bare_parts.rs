@@ -43,6 +43,8 @@ impl Behavior for Outrun {
         let is_withheld = matches!(
             sent,
             Message::Bundle(_)
+                | Message::Manifest(_)
+                | Message::Stored(..)
                 | Message::Proposal(..)
                 | Message::Blocks(..)
                 | Message::OrderVote(_)

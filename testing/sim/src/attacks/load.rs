@@ -28,6 +28,8 @@ pub struct Stockpile {
     extra_bundles: usize,
     /// Whether the next leaders are among those f+1, so that they cannot tell that others lack the bundles.
     is_at_leaders: bool,
+    /// Whether as many of them as possible get only manifests.
+    has_few_sources: bool,
 }
 
 impl Stockpile {
@@ -41,8 +43,21 @@ impl Stockpile {
         Self { is_at_leaders: true, ..self }
     }
 
+    pub fn with_few_sources(self) -> Self {
+        Self { has_few_sources: true, ..self }
+    }
+
     fn send(&self, context: &mut Context, status: Status, cursor: Cursor) {
         let count = context.short_of_quorum().len();
+        if self.has_few_sources {
+            let (bundle, sources) = (context.bundle(cursor, LARGE_BYTES), context.fewest_holders());
+            let followers = context.honest.iter().filter(|&it| it != status.leader);
+            let form = |(nth, to)| match nth < sources {
+                true => (to, Message::Bundle(bundle.clone())),
+                false => (to, Message::Manifest(bundle.manifest().clone())),
+            };
+            return context.messages.extend(followers.take(count).enumerate().map(form));
+        }
         if !self.is_at_leaders {
             return send_past_leader(context, status.leader, count, cursor);
         }
@@ -58,7 +73,12 @@ impl Stockpile {
 impl Behavior for Stockpile {
     fn on_event(&mut self, context: &mut Context, event: &Event) -> bool {
         if let Event::Message(_, Message::Acknowledgements(said)) = event {
-            self.saved.extend(said.held.iter().filter(|it| !context.honest.contains(it.lane)));
+            self.saved.extend(
+                said.held
+                    .iter()
+                    .chain(&said.manifests)
+                    .filter(|it| !context.honest.contains(it.lane)),
+            );
         }
         !matches!(event, Event::Submit(_))
     }

@@ -86,8 +86,14 @@ impl Disk {
 
     /// The next owner of an open store must be told what it really holds.
     pub fn check_described_by(&self, told: &Recovered) -> Verdict {
-        let is_same = told.certified.as_ref() == self.certified.back()
-            && self.uncertified == told.uncertified;
+        // An owed batch may have been made whole since.
+        let is_last = match (&told.certified, self.certified.back()) {
+            (Some(HeldBatch::Partial(told)), Some(held)) if told.is_owed() => {
+                told.certified() == held.certified()
+            }
+            (told, held) => told.as_ref() == held,
+        };
+        let is_same = is_last && self.uncertified == told.uncertified;
         ensure!(is_same, Promise::Contract, "a member left its epoch with writes undone");
         Ok(())
     }
@@ -225,6 +231,15 @@ impl Disk {
         let uncertified = self.uncertified.iter().find(|batch| batch.header.height == height);
         self.as_written(height).is_some_and(|batch| batch.whole().is_none())
             || uncertified.is_some_and(|batch| batch.entries.whole().is_none())
+    }
+
+    /// The batches above `kept` that are marked as owed (R23), and still have a bare part.
+    pub fn owed_above(&self, kept: Height) -> impl Iterator<Item = Height> {
+        let unkept = self.certified.iter().rev().take_while(move |it| it.header().height > kept);
+        unkept.filter_map(|held| match held {
+            HeldBatch::Partial(batch) if batch.is_owed() => Some(batch.header().height),
+            _ => None,
+        })
     }
 
     fn note_completeness(&self) {

@@ -4,7 +4,7 @@
 //! It reads the disks, and believes no message. A member whose disk has been lost, rolled back or damaged
 //! is *restoring* until it is ready again. It counts toward f meanwhile, and stands for what it had.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, iter, sync::Arc};
 
 use larkspur_proof::{Committee, Height, MemberId, MemberSet, codec::Codec};
 use larkspur_protocol::{
@@ -100,7 +100,7 @@ impl Payloads {
     pub fn on_settled(&mut self, height: Height) {
         self.settled = height;
         self.blocks = self.blocks.split_off(&height.next());
-        self.in_log = self.in_log.split_off(&height.next());
+        self.in_log = self.in_log.split_off(&height);
     }
 
     /// The heights of the blocks that it follows.
@@ -161,8 +161,15 @@ impl Payloads {
         self.blocks.get_mut(&id.height)?.get_mut(&id)
     }
 
+    /// Whether the log has a rival of the block, or of one of its ancestors.
+    fn has_lost(&self, id: BlockId) -> bool {
+        let parent = |id: &BlockId| Some(self.blocks.get(&id.height)?.get(id)?.parent);
+        let mut chain = iter::successors(Some(id), parent);
+        chain.find_map(|id| Some(*self.in_log.get(&id.height)? != id)).unwrap_or(false)
+    }
+
     fn check(&self, height: Height) -> Verdict {
-        let is_live = |(id, _): &(&BlockId, _)| self.in_log.get(&height).is_none_or(|it| it == *id);
+        let is_live = |(id, _): &(&BlockId, _)| !self.has_lost(**id);
         for (_, written) in self.blocks.get(&height).into_iter().flatten().filter(is_live) {
             for Payload { name, holders, writers, claimers, .. } in &written.payloads {
                 let (lane, sequence) = (name.lane, name.cursor.sequence);

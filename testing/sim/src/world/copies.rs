@@ -7,6 +7,10 @@ use larkspur_protocol::{Body, Message, Record, Status, Write};
 
 use super::World;
 
+/// The chance that a member gets owed batches within one tick, and how many at most.
+const FETCH_PERCENT: u64 = 40;
+const TICK_BATCHES: usize = 24;
+
 impl World<'_> {
     pub(super) fn note_body(&mut self, host: usize, body: &Body) {
         let keyring = &self.epochs.keyrings[self.hosts[host].epoch()];
@@ -30,6 +34,11 @@ impl World<'_> {
     pub(super) fn watch_copies(&mut self, host: usize, message: &Message) {
         let (machine, epoch) =
             (self.hosts[host].address.member, self.hosts[host].epoch() as u64 + 1);
+        if let Message::Holders(told) = message {
+            self.outcome
+                .holders
+                .insert((machine, self.now_ms), told.holders.iter().copied().collect());
+        }
         let has_qc = |voters: &MemberSet| voters.len() >= self.log.enough(epoch);
         let verdict = match *message {
             Message::Stored(block, lanes) => self.log.payloads.on_claim(machine, block, lanes),
@@ -49,6 +58,22 @@ impl World<'_> {
         }
     }
 
+    /// Owed batches (R23): a running member fetches them whole, newest first.
+    pub(super) fn fetch_owed(&mut self, host: usize) {
+        let owed = self.hosts[host].disk.owed_above(self.ledger.settled_height());
+        let owed = Vec::from_iter(owed.take(TICK_BATCHES));
+        if owed.is_empty() || !self.is_awake(host) || !self.rng.percent(FETCH_PERCENT) {
+            return;
+        }
+        for height in owed {
+            if let Some(batch) = self.public_batch(host, height) {
+                self.hosts[host].disk.repair(batch);
+                self.outcome.owed_batches += 1;
+                self.count_copies(host, [height]);
+            }
+        }
+    }
+
     /// A member that says that it is ready no longer counts toward f, and must have all that it had.
     pub(super) fn watch_readiness(&mut self, host: usize, status: &Status) {
         let (machine, disk) = (self.hosts[host].address.member, &self.hosts[host].disk);
@@ -56,9 +81,12 @@ impl World<'_> {
             && status.refusing.is_none()
             && status.voting
             && disk.wanted().is_none()
+            && disk.certified_height() >= status.last_owed
+            && disk.owed_above(self.ledger.settled_height()).next().is_none()
         {
             self.trace(format_args!("{host} has restored its payloads"));
             self.log.payloads.restoring.remove(machine);
+            self.outcome.restored_disks += 1;
             self.count_copies(host, self.log.payloads.heights());
         }
     }

@@ -100,6 +100,12 @@ pub struct Outcome {
     pub bytes: BTreeMap<usize, [u64; 2]>,
     /// How many batches honest members stored with bare parts.
     pub bare_batches: u64,
+    /// How many owed batches members fetched whole (R23).
+    pub owed_batches: u64,
+    /// With fewer copies, how often a member was ready again after its disk was lost or damaged.
+    pub restored_disks: u64,
+    /// The holders that each honest member named, and when (H2).
+    pub holders: BTreeMap<(MemberId, u64), MemberSet>,
     /// When each honest host published each batch.
     pub published_ms: BTreeMap<(usize, Height), u64>,
     /// How often a log was damaged.

@@ -357,7 +357,9 @@ impl World<'_> {
         }
         let decoded = Message::from_bytes(message.to_bytes()).ok().filter(|same| *same == message);
         decoded.unwrap_or_else(|| {
-            self.judge(Promise::Contract.broken(format!("its encoding changes {message:?}")));
+            self.judge(
+                Promise::Contract.broken(format!("its encoding changes {}", Brief(&message))),
+            );
             message
         })
     }

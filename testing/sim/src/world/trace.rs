@@ -55,6 +55,8 @@ impl fmt::Display for Brief<'_> {
             Message::Timeout(timeout, progress) => {
                 write!(f, "timeout v{}, {}", timeout.view, proofs(progress))
             }
+            Message::Manifest(it) => write!(f, "manifest {:?}", it.name().cursor),
+            Message::Stored(id, lanes) => write!(f, "stored {} {:b}", block(*id), lanes.0),
             Message::Claim(id, lanes) => {
                 write!(f, "checked {} {:b}", block(*id), lanes.0)
             }
@@ -74,10 +76,14 @@ impl fmt::Display for Brief<'_> {
                 write!(f, "wants of {} {:?}, round {round}", named(id), names(bundles))
             }
             Message::Acknowledgements(it) => {
-                write!(f, "holds {:?}, overdue {:?}", names(&it.held), names(&it.overdue))
+                write!(f, "holds {:?}, overdue {:?}", names(&it.held), names(&it.overdue))?;
+                it.manifests
+                    .first()
+                    .map_or(Ok(()), |_| write!(f, ", manifests {:?}", names(&it.manifests)))
             }
             Message::Committed(committed) => write!(f, "committed {}", rank(*committed)),
             Message::FetchedBundle(id, _) => write!(f, "fetched bundle of {}", named(id)),
+            Message::FetchedManifest(id, _) => write!(f, "fetched manifest of {}", named(id)),
             Message::FetchedInbox(inbox) => write!(f, "fetched round {}", inbox.round.header.round),
             Message::PartialBatch(batch) => write!(f, "bare batch {}", batch.header().height),
             Message::Batch(batch) => write!(f, "batch {}", batch.header().height),
