@@ -22,6 +22,7 @@ use crate::{
     relief::Relief,
     scale::Scale,
     sync::{Aside, LogRate},
+    tuning::LARGE_COMMITTEE,
 };
 
 /// Holds nothing about blocks, views or the log.
@@ -108,6 +109,11 @@ impl Context {
     /// Whether this member acknowledges and votes with manifests in place of bundles (H1).
     pub fn takes_manifests(&self) -> bool {
         self.committee.has_fewer_copies() && self.manifest_mode.is_on(self.clock.now_ms)
+    }
+
+    /// Whether it tells most peers of small bundles only if those are late (L13).
+    pub fn defers_acknowledgements(&self) -> bool {
+        self.tuning.defer_acknowledgements.unwrap_or(self.committee.size() > LARGE_COMMITTEE)
     }
 
     /// Optimistic proposals (L8): the most that Byzantine lanes can make a leader serve to every voter.

@@ -254,6 +254,11 @@ codec_of_fields!(Acknowledgements { held, manifests, overdue, queue_ms });
 impl Acknowledgements {
     /// The most names in one list, so that the message is small.
     pub const MAX_NAMES: usize = 1024;
+
+    /// Whether it names no bundle.
+    pub fn is_empty(&self) -> bool {
+        self.held.is_empty() && self.manifests.is_empty() && self.overdue.is_empty()
+    }
 }
 
 /// Where a member sends its lane's payloads, in a network with fewer copies (H2).

@@ -5,6 +5,9 @@ use serde::{Deserialize, Serialize};
 /// How often members ask each other for the time (T5), and how high they have signed (R7).
 pub const TIME_REQUEST_MS: u64 = 1_000;
 
+/// In a committee of more members than this, messages cost more than what they carry.
+pub const LARGE_COMMITTEE: usize = 48;
+
 /// Timing, in milliseconds. The defaults suit round trips of up to about 100 ms.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -40,6 +43,11 @@ pub struct Tuning {
     /// While the log grows by this many Mbit/s, a member that is behind fetches only the ids of what it
     /// has missed (R21). The default is 500. Set it lower if this member's link is slower than that.
     pub bare_parts_from_mbit: Option<u64>,
+    /// Whether small bundles are at first acknowledged only to their own members and the leaders (L13).
+    // With 100 members it gains a third of the bytes that a member reads. Off by default in a committee
+    // of up to 48, where it gains little, and a leader that ignores one lane is found out later. Turn it
+    // on there if acknowledgements take much of a slow link (journal 2801).
+    pub defer_acknowledgements: Option<bool>,
 }
 
 impl Default for Tuning {
@@ -57,6 +65,7 @@ impl Default for Tuning {
             spare_checkers: None,
             check_grace_ms: 35,
             bare_parts_from_mbit: None,
+            defer_acknowledgements: None,
         }
     }
 }
@@ -65,7 +74,7 @@ impl Tuning {
     /// Every member sends each other a few messages for each block and bundle. So a large committee
     /// makes them less often (E2), and a member then gets about as many as in one of 48.
     pub(crate) fn for_members(self, members: usize) -> Self {
-        let scaled = |ms: u64| ms.max(ms.saturating_mul(members as u64) / 48);
+        let scaled = |ms: u64| ms.max(ms.saturating_mul(members as u64) / LARGE_COMMITTEE as u64);
         Self { block_ms: scaled(self.block_ms), bundle_ms: scaled(self.bundle_ms), ..self }
     }
 

@@ -1,7 +1,7 @@
 //! What members tell each other about bundles: acknowledgements (L4) and reports (L5).
 
 use larkspur_chain::{BundleRef, Cursor};
-use larkspur_proof::MemberId;
+use larkspur_proof::{MemberId, MemberSet};
 use larkspur_safety::Safety;
 
 use super::{Mempool, availability::Word, is_unsequenced, pool::PooledLane};
@@ -106,9 +106,36 @@ impl Mempool {
                 unsent.held.iter().chain(&unsent.manifests).map(|it| it.load.bytes).sum();
             cx.should_broadcast(*since_ms, cx.tick_ms()) || 2 * bytes > optimistic_bytes
         };
-        if let Some((unsent, _)) = self.unsent.take_if(is_due) {
-            cx.relief.on_reported(cx.me, queue_ms, cx.clock.now_ms);
-            send(cx, Recipient::All, Acknowledgements { queue_ms, ..unsent });
+        let Some((unsent, _)) = self.unsent.take_if(is_due) else { return };
+        cx.relief.on_reported(cx.me, queue_ms, cx.clock.now_ms);
+        let mut for_all = Acknowledgements { queue_ms, ..unsent };
+        let for_some = self.deferred.defer(cx, &mut for_all.held);
+        let rest = match for_some.is_empty() {
+            true => Recipient::All,
+            false => Recipient::AllBut(for_some.keys().copied().collect()),
+        };
+        for (peer, mut held) in for_some {
+            held.extend(&for_all.held);
+            send(cx, Recipient::One(peer), Acknowledgements { held, ..for_all.clone() });
+        }
+        // Even without names, it tells of this member's queue.
+        send(cx, rest, for_all);
+    }
+
+    /// Deferred acknowledgements (L13): sends them to new `leaders`, and the late ones to everyone.
+    pub fn announce_deferred(
+        &mut self,
+        cx: &mut Context,
+        safety: &Safety,
+        mut leaders: MemberSet,
+        queue_ms: u64,
+    ) {
+        let committed = &safety.committed_state().cursors;
+        leaders.remove(cx.me);
+        let missed = self.deferred.follow(leaders, committed);
+        let late = self.deferred.take_late(cx, committed);
+        for (to, held) in [(Recipient::only(missed.0), missed.1), (Recipient::All, late)] {
+            send_if_any(cx, to, Acknowledgements { held, queue_ms, ..Acknowledgements::default() });
         }
     }
 
@@ -124,7 +151,7 @@ impl Mempool {
         }
         let stuck = self.pool.lanes.iter().filter(|lane| lane.is_stuck_since(then_ms));
         let names = Acknowledgements::MAX_NAMES / cx.committee.size();
-        send(cx, Recipient::All, Acknowledgements { queue_ms, ..said(cx.me, stuck, names) });
+        send_if_any(cx, Recipient::All, Acknowledgements { queue_ms, ..said(cx.me, stuck, names) });
         let own = &self.pool.lanes[cx.me.index()];
         for peer in cx.peers.heard().iter().filter(|&peer| !self.withholding.applies_to(peer)) {
             self.retransmission.ask(cx, (&self.lane, own), peer, then_ms);
@@ -133,7 +160,7 @@ impl Mempool {
 
     /// Says again all that it has said, to a peer whose link is new.
     pub(super) fn repeat_all(&self, cx: &mut Context, peer: MemberId) {
-        send(cx, Recipient::One(peer), said(cx.me, self.pool.lanes.iter(), usize::MAX));
+        send_if_any(cx, Recipient::One(peer), said(cx.me, self.pool.lanes.iter(), usize::MAX));
     }
 
     /// A lane's own member asks whether these bundles have come. One that is behind has no use for them.
@@ -172,14 +199,23 @@ fn said<'a>(
     Acknowledgements { held, manifests, overdue, queue_ms: 0 }
 }
 
-/// Sends as many messages as the names need.
+fn send_if_any(cx: &mut Context, to: Recipient, said: Acknowledgements) {
+    if !said.is_empty() {
+        send(cx, to, said);
+    }
+}
+
+/// Sends as many messages as the names need, and at least one.
 fn send(cx: &mut Context, to: Recipient, mut rest: Acknowledgements) {
     let first =
         |names: &mut Vec<_>| names.drain(..names.len().min(Acknowledgements::MAX_NAMES)).collect();
-    while !rest.held.is_empty() || !rest.manifests.is_empty() || !rest.overdue.is_empty() {
+    loop {
         let [held, manifests, overdue] =
             [&mut rest.held, &mut rest.manifests, &mut rest.overdue].map(first);
         let part = Acknowledgements { held, manifests, overdue, queue_ms: rest.queue_ms };
         cx.outbox.send(to, NonVoting::Acknowledgements(part));
+        if rest.is_empty() {
+            return;
+        }
     }
 }

@@ -3,8 +3,9 @@
 
 use std::{iter, sync::Arc};
 
-use larkspur_chain::{Bundle, BundleRef, ChainState, Cursor, Manifest};
+use larkspur_chain::{BlockId, Bundle, BundleRef, ChainState, Cursor, Manifest};
 use larkspur_proof::MemberSet;
+use larkspur_safety::Safety;
 
 use super::{Mempool, received::Received};
 use crate::context::Context;
@@ -50,6 +51,22 @@ impl Mempool {
         tally.map_or(MemberSet::default(), |tally| tally.acknowledged)
     }
 
+    /// A linked block lacks some of its contents. Where acknowledgements are deferred (L13), it is the
+    /// votes for it that show how late its bundles are.
+    pub fn on_incomplete(&mut self, cx: &Context, safety: &Safety, id: BlockId) {
+        let is_voted = || {
+            safety.voters_for(id).len() > cx.committee.max_faulty()
+                || safety.committed().contains(&id)
+        };
+        if let Some(node) =
+            safety.tree().get(&id).filter(|_| cx.defers_acknowledgements() && is_voted())
+        {
+            for name in &node.block().bundles {
+                self.pool[name.lane].on_voted(name.cursor, cx.clock.now_ms);
+            }
+        }
+    }
+
     /// How much longer a missing bundle may take, because this member's link is behind the others' (L7).
     pub fn patience_ms(&self, cx: &Context) -> u64 {
         self.lateness.patience_ms(cx.clock.now_ms)
@@ -67,7 +84,7 @@ impl Mempool {
     /// Whether a missing bundle may, for that reason, still be queued on its lane's connection (R11).
     pub fn is_queued(&self, cx: &Context, name: &BundleRef) -> bool {
         let lane = &self.pool[name.lane];
-        let since_ms = lane.availability.tally(name).and_then(|it| it.acknowledged_ms);
+        let since_ms = lane.known_since_ms(name);
         name.cursor >= lane.awaited_cursor()
             && since_ms.is_some_and(|since_ms| !cx.clock.passed(since_ms, self.patience_ms(cx)))
     }

@@ -1,7 +1,7 @@
 //! Every lane's unsequenced bundles, and which of them to acknowledge (L4).
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     ops::{Index, IndexMut},
     sync::Arc,
 };
@@ -31,6 +31,8 @@ pub struct PooledLane {
     pub availability: Availability,
     /// The bundles that this member has whole, but has acknowledged only as manifests so far (H4).
     pub completed: BTreeSet<BundleRef>,
+    /// Since when f+1 members have voted for bundles that had yet to come (L13).
+    voted_ms: BTreeMap<Cursor, u64>,
     pub barred_until_ms: u64,
     /// Whether its member may have failed while it was sending its last bundle to everyone (L8).
     pub is_quiet: bool,
@@ -90,9 +92,23 @@ impl PooledLane {
             .map_or(Cursor::default(), Cursor::next)
     }
 
-    /// Since when a quorum has acknowledged the next bundle that has yet to come.
+    /// Since when the others have been known to have the next bundle that has yet to come.
     pub fn awaited_since_ms(&self) -> Option<u64> {
-        self.availability.first_from(self.awaited_cursor())?.acknowledged_ms
+        let cursor = self.awaited_cursor();
+        let quorum_ms = self.availability.first_from(cursor).and_then(|it| it.acknowledged_ms);
+        quorum_ms.into_iter().chain(self.voted_ms.range(cursor..).next().map(|it| *it.1)).min()
+    }
+
+    /// The same for one bundle: since a quorum acknowledged it, or f+1 voted for it.
+    pub fn known_since_ms(&self, name: &BundleRef) -> Option<u64> {
+        let quorum_ms = self.availability.tally(name).and_then(|it| it.acknowledged_ms);
+        quorum_ms.into_iter().chain(self.voted_ms.get(&name.cursor).copied()).min()
+    }
+
+    pub fn on_voted(&mut self, cursor: Cursor, now_ms: u64) {
+        if cursor >= self.awaited_cursor() {
+            self.voted_ms.entry(cursor).or_insert(now_ms);
+        }
     }
 
     /// The whole acknowledged bundles from `cursor` on, and when each arrived.
@@ -115,14 +131,10 @@ impl PooledLane {
     /// What the lane has in flight (L6). A bundle that came before `since_ms` and is still not
     /// available may never be, so it would only keep the window from narrowing.
     pub fn cost_in_flight(&self, since_ms: u64) -> u64 {
-        let is_in_flight = |held: &&Held| {
-            held.arrived_ms >= since_ms || self.availability.is_available(held.bundle.name())
-        };
-        self.acknowledged
-            .iter()
-            .filter(is_in_flight)
-            .map(|held| cost(held.bundle.name().load))
-            .sum()
+        // Bundles come in the order of their cursors.
+        let old = self.acknowledged.iter().take_while(|held| held.arrived_ms < since_ms);
+        let stale = old.map(|it| it.bundle.name()).filter(|it| !self.availability.is_available(it));
+        cost(self.acknowledged.load()) - stale.map(|name| cost(name.load)).sum::<u64>()
     }
 
     /// A lane that forged a signature is not acknowledged for a while.
@@ -145,6 +157,7 @@ impl Pool {
             acknowledged: Queue::default(),
             availability: Availability::new(committee),
             completed: BTreeSet::new(),
+            voted_ms: BTreeMap::new(),
             barred_until_ms: 0,
             is_quiet: false,
             shortage: Shortage::default(),
@@ -214,6 +227,7 @@ impl Pool {
         for (lane, &cursor) in self.lanes.iter_mut().zip(sequenced) {
             lane.waiting.drop_while(|at| at < cursor);
             lane.acknowledged.drop_while(|at| at < cursor);
+            lane.voted_ms.retain(|&at, _| at >= cursor);
             lane.completed.retain(|name| name.cursor >= cursor);
             lane.availability.advance(cursor);
         }

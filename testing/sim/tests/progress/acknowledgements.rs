@@ -103,3 +103,13 @@ fn a_member_that_answers_pings_and_does_not_vote_throttles_a_far_flung_committee
         assert_eq!(confirmed, 30_000, "it costs more than a dead member");
     }
 }
+
+/// Only large committees defer them by default (L13), and campaigns draw none of those.
+#[test]
+fn the_first_seeds_keep_every_promise_with_deferred_acknowledgements() {
+    for seed in (0..30).chain((Scenario::ALL_ATTACKS_SEEDS.start..).take(30)) {
+        let mut scenario = Scenario::draw(seed);
+        scenario.tuning.defer_acknowledgements = Some(true);
+        play(&scenario);
+    }
+}

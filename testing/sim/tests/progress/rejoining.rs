@@ -57,6 +57,14 @@ fn a_member_rejoins_under_load_behind_a_link_of_30_mbit() {
     assert_rejoins(&restarting(30, 43, 24));
 }
 
+/// No acknowledgements then tell it how late its bundles are (L13).
+#[test]
+fn it_does_so_too_where_acknowledgements_are_deferred() {
+    let mut scenario = restarting(30, 43, 24);
+    scenario.tuning.defer_acknowledgements = Some(true);
+    assert_rejoins(&scenario);
+}
+
 /// So little of the link is spare that the few copies which it still fetches leave it behind again (L7, R11).
 #[test]
 #[should_panic(expected = "the member has not rejoined")]
