@@ -50,7 +50,14 @@ pub struct Member {
 impl Member {
     /// The member that leads this view of the first rotation.
     pub fn leader_of(view: u64) -> Self {
-        let Fixture { committee, mut identities, mut certifiers, .. } = Fixture::new(SIZE);
+        Self::of(Fixture::new(SIZE), view)
+    }
+
+    /// The same in another committee of seven.
+    pub fn of(
+        Fixture { committee, mut identities, mut certifiers, .. }: Fixture,
+        view: u64,
+    ) -> Self {
         let (me, tuning) = (leader(&committee, View(view)), Tuning::default());
         let (identity, certifying) = (identities.remove(me.index()), certifiers.remove(me.index()));
         let setup = SafetySetup {

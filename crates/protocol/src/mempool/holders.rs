@@ -181,3 +181,6 @@ fn holder_count(committee: &Committee, working: usize) -> usize {
     let spare_members = working.saturating_sub(quorum);
     copies + ((copies * spare_members + quorum / 2) / quorum).max(spare_members.min(SPARE_HOLDERS))
 }
+
+#[cfg(test)]
+mod tests;

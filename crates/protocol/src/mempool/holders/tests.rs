@@ -1,0 +1,228 @@
+//! One member of seven with four copies, under a high load. Two may be faulty, and five are a quorum.
+
+use std::sync::Arc;
+
+use larkspur_chain::{Bundle, BundleRef, Cursor};
+use larkspur_proof::fixtures::Fixture;
+
+use super::*;
+use crate::{
+    Acknowledgements, Action, Message,
+    fixtures::{Member, SIZE},
+    mempool::Received,
+};
+
+const DEADLINE_MS: u64 = 400;
+
+fn member(view: u64) -> Member {
+    let mut member = Member::of(Fixture::new(SIZE).with_copies(4), view);
+    let cx = &mut member.cx;
+    cx.manifest_mode.on_appended(true, 0);
+    cx.committee.ids().for_each(|peer| cx.peers.link_up(peer, 0));
+    cx.peers.survey(&cx.clock, false, (300, 50));
+    member
+}
+
+fn peers(member: &Member) -> Vec<MemberId> {
+    let me = member.cx.me.0;
+    (1..SIZE as u8).map(|steps| MemberId((me + steps) % SIZE as u8)).collect()
+}
+
+/// Takes a step at this time, and returns who is sent bundles whole, and who manifests.
+fn step(member: &mut Member, now_ms: u64) -> [Vec<MemberId>; 2] {
+    member.set_time(now_ms);
+    let Member { cx, safety, mempool, .. } = member;
+    mempool.review_holders(cx, safety, DEADLINE_MS);
+    mempool.probe(cx, safety);
+    let mut sent = [Vec::new(), Vec::new()];
+    for action in member.cx.outbox.take() {
+        let (form, to) = match action {
+            Action::Send(to, Message::Bundle(_)) => (0, to),
+            Action::Send(to, Message::Manifest(_)) => (1, to),
+            _ => continue,
+        };
+        sent[form].extend(peers(member).into_iter().filter(|&it| to.includes(it)));
+    }
+    sent
+}
+
+/// Peers acknowledge a bundle whole, acknowledge its manifest, and report it.
+fn hear(member: &mut Member, name: BundleRef, [whole, manifests, reports]: [&[MemberId]; 3]) {
+    for peer in peers(member) {
+        let [held, manifests, overdue] = [whole, manifests, reports]
+            .map(|it| Vec::from_iter(it.contains(&peer).then_some(name)));
+        let said = Acknowledgements { held, manifests, overdue, queue_ms: 0 };
+        member.mempool.on_acknowledgements(&member.cx, &member.safety, peer, said);
+    }
+}
+
+/// Has sent one bundle, and acknowledged it.
+fn sender() -> (Member, BundleRef) {
+    let mut member = member(1);
+    step(&mut member, 0);
+    member.mempool.acknowledge(&member.cx, &member.safety, DEADLINE_MS / 2);
+    let name = *member.mempool.lane.sent().next().unwrap().name();
+    (member, name)
+}
+
+fn bundle(sequence: u64) -> Arc<Bundle> {
+    let transactions = [Fixture::new(SIZE).transaction(sequence, 9_000)];
+    Arc::new(member(2).safety.sign_bundle(Cursor { incarnation: 1, sequence }, &transactions))
+}
+
+fn receive(member: &mut Member, bundle: &Arc<Bundle>, is_whole: bool) {
+    let Member { cx, safety, mempool, .. } = member;
+    let received = match is_whole {
+        true => Received::Whole(bundle.clone()),
+        false => Received::Manifest(bundle.manifest().clone()),
+    };
+    mempool.on_bundle(cx, safety, bundle.name().lane, received);
+    mempool.verify(cx, safety);
+}
+
+/// Whether it has acknowledged a bundle at all, and whole.
+fn has_acknowledged(Member { cx, mempool, .. }: &Member, bundle: &Bundle) -> [bool; 2] {
+    [mempool.acknowledgers(bundle.name()), mempool.holders(bundle.name())]
+        .map(|it| it.contains(cx.me))
+}
+
+#[test]
+fn the_number_of_holders_follows_the_working_members() {
+    let committee = Fixture::new(31).with_copies(12).committee;
+    let counts = [31, 26, 23, 22, 21, 15].map(|working| holder_count(&committee, working));
+    assert_eq!(counts, [18, 15, 14, 13, 12, 12]);
+}
+
+#[test]
+fn a_member_that_comes_to_need_the_payloads_is_sent_them_once() {
+    for is_refusing in [false, true] {
+        let member = &mut member(1);
+        let peers = peers(member);
+        assert_eq!(step(member, 0), [&peers[..5], &peers[5..]]);
+        if is_refusing {
+            let word = Appointment { holders: Vec::new(), site: peers[5], takes_manifests: false };
+            member.mempool.on_appointment(&mut member.cx, peers[5], word);
+        } else {
+            member.cx.peers.frozen.insert(peers[1]);
+            assert_eq!(step(member, 1), [[], []], "five holders are enough for six members");
+            member.cx.peers.frozen.insert(peers[2]);
+            member.mempool.holders.on_failed([peers[3]].into_iter().collect(), 1);
+        }
+        assert_eq!(step(member, 2), [&peers[5..], &[]]);
+        assert_eq!(step(member, 3), [[], []]);
+    }
+}
+
+#[test]
+fn a_slow_holder_gives_way_to_a_faster_member_unless_that_has_failed() {
+    for (queue_ms, has_failed, gives_way) in
+        [(20, false, true), (19, false, false), (99, true, false)]
+    {
+        let member = &mut member(1);
+        let (peers, holders) = (peers(member), &mut Holders::new(&member.cx.committee));
+        holders.on_failed(has_failed.then_some(peers[5]).into_iter().collect(), 0);
+        holders.appoint(&mut member.cx, false, |it| if it == peers[2] { queue_ms } else { 0 });
+        let left_out = if gives_way { peers[2] } else { peers[5] };
+        assert!(holders.manifest_takers(member.cx.me).iter().eq([left_out]));
+    }
+}
+
+#[test]
+fn a_list_that_no_honest_member_sends_is_refused() {
+    let holders = Holders::new(&Fixture::new(SIZE).committee);
+    let lists: [&[u8]; 5] = [&[], &[1, 6, 0], &[0, 1], &[1, 2, 2], &[1, 200]];
+    let are_taken = lists.map(|list| {
+        let list = list.iter().copied().map(MemberId).collect();
+        let word = Appointment { holders: list, site: MemberId(255), takes_manifests: true };
+        holders.is_well_formed(MemberId(1), &word)
+    });
+    assert_eq!(are_taken, [true, true, false, false, false]);
+}
+
+#[test]
+fn a_bundle_is_acknowledged_whole_only_once_those_before_it_are() {
+    let (member, [first, second]) = (&mut member(1), [0, 1].map(bundle));
+    receive(member, &first, false);
+    receive(member, &second, true);
+    assert_eq!([&first, &second].map(|it| has_acknowledged(member, it)), [[true, false]; 2]);
+    receive(member, &first, true);
+    assert_eq!([&first, &second].map(|it| has_acknowledged(member, it)), [[true, true]; 2]);
+}
+
+#[test]
+fn at_an_ordinary_load_a_manifest_waits_for_its_payloads() {
+    let (member, bundle) = (&mut member(1), bundle(0));
+    member.cx.manifest_mode = Default::default();
+    receive(member, &bundle, false);
+    assert_eq!(has_acknowledged(member, &bundle), [false, false]);
+    receive(member, &bundle, true);
+    assert_eq!(has_acknowledged(member, &bundle), [true, true]);
+}
+
+#[test]
+fn manifests_and_reports_make_a_bundle_available_only_with_an_honest_holder() {
+    // Whole acknowledgements, all acknowledgements, reports; whether it is available, and is fetched whole.
+    let table = [
+        (4, 5, 0, true, false),
+        (4, 4, 0, false, false),
+        (3, 6, 2, false, false),
+        (3, 3, 3, true, false),
+        (2, 3, 3, false, true),
+        (0, 6, 6, false, true),
+    ];
+    for (whole, all, reports, is_available, is_fetched) in table {
+        let (member, bundle) = (&mut member(1), bundle(0));
+        let (peers, name) = (peers(member), *bundle.name());
+        hear(member, name, [whole, all, reports].map(|count| &peers[..count]));
+        let Member { cx, safety, mempool, .. } = member;
+        let is_wanted = mempool.lacking(cx, safety.committed_state()).contains(&(name, false));
+        assert_eq!((mempool.is_available(&name), is_wanted), (is_available, is_fetched));
+        mempool.on_fetched_manifest(cx, bundle.manifest());
+        assert_eq!(mempool.is_available(&name), is_available);
+        mempool.on_fetched(cx, &bundle);
+        assert_eq!(mempool.is_available(&name), is_available || is_fetched);
+    }
+}
+
+#[test]
+fn a_leader_proposes_a_manifest_early_only_once_an_honest_member_has_it_whole() {
+    for (whole, is_proposed) in [(2, false), (3, true)] {
+        let (member, bundle) = (&mut member(1), bundle(0));
+        let peers = peers(member);
+        receive(member, &bundle, false);
+        hear(member, *bundle.name(), [&peers[..whole], &[], &[]]);
+        let Member { cx, safety, mempool, .. } = member;
+        let selection = mempool.select(cx, safety, safety.committed_state());
+        assert_eq!(selection.bundles.len(), usize::from(is_proposed));
+    }
+}
+
+#[test]
+fn a_quorum_that_only_its_own_member_sees_makes_a_bundle_due_once_all_have_been_sent_it() {
+    let (member, name) = &mut sender();
+    let peers = peers(member);
+    hear(member, *name, [&peers[..5], &[], &[]]);
+    let due_since_ms = |it: &Member| it.mempool.due_since_ms(it.cx.me, it.safety.committed_state());
+    assert_eq!((step(member, 799), due_since_ms(member)), ([vec![], vec![]], None));
+    assert_eq!((step(member, 800), due_since_ms(member)), ([vec![peers[5]], vec![]], Some(800)));
+    step(member, 801);
+    assert_eq!(member.mempool.appointed(name.lane), None, "everyone holds its next bundles");
+}
+
+#[test]
+fn a_bundle_that_is_due_is_not_sent_again() {
+    let (member, name) = &mut sender();
+    let peers = peers(member);
+    hear(member, *name, [&peers[..5], &[], &peers[..5]]);
+    assert_eq!(step(member, 5_000), [[], []]);
+}
+
+#[test]
+fn holders_that_keep_a_bundle_from_its_quorum_are_passed_over() {
+    let (member, name) = &mut sender();
+    let peers = peers(member);
+    hear(member, *name, [&peers[..2], &peers[2..], &[]]);
+    assert_eq!(step(member, 800), [&peers[5..], &[]]);
+    step(member, 801);
+    assert_eq!(member.mempool.appointed(name.lane).unwrap()[1..4], [peers[0], peers[1], peers[5]]);
+}
