@@ -139,7 +139,13 @@ impl Mempool {
         let now_ms = cx.clock.now_ms;
         self.holders.on_failed(self.claims.take_lapsed(now_ms.saturating_sub(deadline_ms)), now_ms);
         let needs_all = now_ms < self.dispersal.all_hold_until_ms;
-        self.holders.appoint(cx, needs_all, |peer| self.queueing.of_member_ms(peer, now_ms));
+        // An acknowledgement is not timed if its bundle is sequenced first, which took at least that long.
+        let own = &self.pool.lanes[cx.me.index()].availability;
+        let queue_ms = |peer| {
+            let least_trip_ms = own.has_missed_last(peer).then_some(self.sequencing_ms);
+            self.queueing.of_member_ms(peer, least_trip_ms, now_ms)
+        };
+        self.holders.appoint(cx, needs_all, queue_ms);
 
         let (takers, left_out) = (self.holders.manifest_takers(cx.me), self.withholding.withheld());
         let committed = safety.committed_state().cursors[cx.me.index()];

@@ -22,6 +22,9 @@ const PASSED_OVER_MS: u64 = 60_000;
 const SLOWER_MS: u64 = 20;
 /// The mean time between such moves. It is random, or all lanes would leave a member at once.
 const MOVE_MS: u64 = 1_000;
+/// A member that returns is appointed after a random part of this time. Otherwise all its lanes would send
+/// it their backlogs at once, and over cold connections.
+const RETURN_MS: u64 = 3_000;
 /// An appointment is repeated this often, as a peer that throttles this member reads none.
 const REPEAT_MS: u64 = 1_000;
 
@@ -33,6 +36,8 @@ struct Member {
     refuses_manifests: bool,
     slow_until_ms: u64,
     failed_until_ms: u64,
+    /// When it counts as working again. It is in the far future for as long as it does not work.
+    returns_ms: u64,
 }
 
 pub struct Holders {
@@ -127,8 +132,9 @@ impl Holders {
     }
 
     fn choose(&mut self, cx: &mut Context, queue_ms: impl Fn(MemberId) -> u64) -> Vec<MemberId> {
+        let working = self.count_working(cx);
         let mut row = self.row(cx);
-        let others = holder_count(&cx.committee, row.len() + 1).saturating_sub(1).min(row.len());
+        let others = holder_count(&cx.committee, working).saturating_sub(1).min(row.len());
         if cx.clock.now_ms >= self.next_move_ms {
             self.next_move_ms = cx.clock.now_ms + MOVE_MS / 2 + cx.rng.next_u64() % MOVE_MS;
             self.replace_slowest(row.split_at(others), queue_ms, cx.clock.now_ms);
@@ -137,19 +143,34 @@ impl Holders {
         [cx.me].into_iter().chain(row).take(1 + others).collect()
     }
 
+    /// Notes who has stopped working or started again, and counts those that have worked for a while.
+    fn count_working(&mut self, cx: &mut Context) -> usize {
+        let now_ms = cx.clock.now_ms;
+        for (id, member) in (0..).map(MemberId).zip(&mut self.members) {
+            if id != cx.me && (!cx.is_working(id) || cx.peers.frozen.contains(id)) {
+                member.returns_ms = u64::MAX;
+            } else if member.returns_ms == u64::MAX {
+                member.returns_ms = now_ms + cx.rng.next_u64() % RETURN_MS;
+            }
+        }
+        self.members.iter().filter(|it| it.returns_ms <= now_ms).count()
+    }
+
     /// The working peers, in the order in which they are appointed: that of the ring, except that those
-    /// that were lately passed over come last, and the latest of them last of all.
+    /// that were lately passed over, or have just returned, come last, and the latest of them last of all.
     fn row(&mut self, cx: &Context) -> Vec<MemberId> {
         if self.ring.is_empty() {
             let members = cx.committee.ids().zip(&self.members);
             let sites = members.map(|(id, it)| it.appointment.as_ref().map_or(id, |it| it.site));
             self.ring = ring_from(cx.me, &Vec::from_iter(sites));
         }
-        let is_working = |&peer: &MemberId| cx.is_working(peer) && !cx.peers.frozen.contains(peer);
+        let is_working = |peer: &MemberId| self.members[peer.index()].returns_ms < u64::MAX;
         let mut row = Vec::from_iter(self.ring[1..].iter().copied().filter(is_working));
         row.sort_by_key(|peer| {
-            let Member { failed_until_ms, slow_until_ms, .. } = self.members[peer.index()];
-            [failed_until_ms, slow_until_ms].map(|ms| ms.saturating_sub(cx.clock.now_ms))
+            let Member { failed_until_ms, slow_until_ms, returns_ms, .. } =
+                self.members[peer.index()];
+            [failed_until_ms, returns_ms, slow_until_ms]
+                .map(|ms| ms.saturating_sub(cx.clock.now_ms))
         });
         row
     }
@@ -164,7 +185,8 @@ impl Holders {
     ) {
         let Some(slowest) = holders.iter().max_by_key(|&&it| queue_ms(it)) else { return };
         let is_faster = |&peer: &MemberId| {
-            self.members[peer.index()].failed_until_ms <= now_ms
+            let Member { failed_until_ms, returns_ms, .. } = self.members[peer.index()];
+            failed_until_ms.max(returns_ms) <= now_ms
                 && queue_ms(peer).saturating_add(SLOWER_MS) <= queue_ms(*slowest)
         };
         if let Some(at) = rest.iter().position(is_faster) {

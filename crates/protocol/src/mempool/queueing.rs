@@ -100,9 +100,11 @@ impl Queueing {
         self.within_ms(working, |it| it.queue_ms(now_ms))
     }
 
-    /// The queue at one member, or on the way to it.
-    pub fn of_member_ms(&self, member: MemberId, now_ms: u64) -> u64 {
-        self.peers[member.index()].queue_ms(now_ms)
+    /// The queue at one member, or on the way to it, if its acknowledgements now take `trip_ms` at least.
+    pub fn of_member_ms(&self, member: MemberId, trip_ms: Option<u64>, now_ms: u64) -> u64 {
+        let peer = &self.peers[member.index()];
+        let excess_ms = trip_ms.unwrap_or(0).saturating_sub(peer.least_trip_ms.unwrap_or(0));
+        peer.queue_ms(now_ms).max(excess_ms)
     }
 
     /// The queue of a quorum's CPUs and disks alone.
