@@ -236,6 +236,20 @@ test("a file that names an ML-DSA key takes a re-anchored proof, and no older on
   }
 });
 
+test("it verifies a certificate of ML-DSA, and refuses one by the old keys", async (t) => {
+  const page = await open(t);
+  await choose(page, "#committee-file", JSON.stringify(keyVectors.verifiers.schemes_2.committee));
+  await shows(page, "#trust", "does not serve that committee");
+  for (const [name, verdict] of [
+    ["ML-DSA, final", "0:1"],
+    ["the old keys, in the new epoch", "signature does not verify"],
+  ]) {
+    const { hex } = keyVectors.preconfirmations.find((it) => it.name === name);
+    await drop(page, Buffer.from(hex, "hex"));
+    await shows(page, "#verified", verdict);
+  }
+});
+
 test("a forced entry is listed, and fits a phone's screen", async (t) => {
   const page = await open(t, { viewport: { width: 360, height: 740 } });
   const forced = sender.sign(committee, "withdraw ".repeat(30), { ledgerOnly: true });

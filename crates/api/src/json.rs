@@ -8,6 +8,11 @@ use utoipa::{IntoParams, ToSchema};
 
 use crate::{Code, ErrorBody, Refusal};
 
+/// The bytes in base64.
+pub fn bytes_in_base64(bytes: &[u8]) -> String {
+    BASE64_STANDARD.encode(bytes)
+}
+
 /// A value's encoding, in base64.
 pub fn base64(value: &impl Codec) -> String {
     BASE64_STANDARD.encode(value.to_bytes())

@@ -9,7 +9,7 @@ use larkspur_proof::{
 };
 use object_store::path::Path;
 
-use crate::Fault;
+use crate::{Fault, covered};
 
 const VERSION: u8 = 1;
 /// The letters, the version and the network.
@@ -108,7 +108,8 @@ impl Object {
         match self {
             Self::Batches(_) => Chunk::LEN * Batch::MAX_BYTES as u64,
             Self::Round(_) => 40 * MIB,
-            Self::Headers(_) | Self::Epoch(_) | Self::Head => MIB,
+            Self::Headers(_) => 6 * MIB,
+            Self::Epoch(_) | Self::Head => MIB,
         }
     }
 
@@ -171,13 +172,14 @@ impl Row {
 
 /// The rows of a chunk, if they are for its heights and no batch is too long.
 pub fn rows(chunk: Chunk, contents: Bytes) -> Result<Vec<Row>, Fault> {
-    let rows = Vec::<Row>::from_bytes(contents).map_err(Fault::foreign)?;
+    let mut rows = Vec::<Row>::from_bytes(contents).map_err(Fault::foreign)?;
     if !rows.iter().map(|row| row.certified.header.height.0).eq(chunk.first().0..=chunk.last().0) {
         return Err(Fault::foreign("it does not have the chunk's heights"));
     }
     if rows.iter().any(|row| row.body_bytes as usize > Batch::MAX_BYTES) {
         return Err(Fault::foreign("it lists a batch that is too large"));
     }
+    covered::restore(&mut rows);
     Ok(rows)
 }
 

@@ -6,6 +6,7 @@
 //! Every call here makes one attempt and can be repeated. The caller decides when to try again.
 
 mod archives;
+mod covered;
 mod custody;
 mod error;
 #[cfg(feature = "fixtures")]

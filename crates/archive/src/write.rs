@@ -5,14 +5,14 @@ use std::sync::{Arc, atomic::Ordering::Relaxed};
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use larkspur_proof::{
-    Batch, CertifiedHeader, ClosingProof, Digest, Height, Inbox, NetworkId, Round,
+    Batch, CertifiedHeader, ClosingProof, Committees, Digest, Height, Inbox, NetworkId, Round,
     codec::{self, Codec},
     merkle::History,
 };
 use object_store::{ObjectStoreExt, PutMode, PutPayload};
 
 use crate::{
-    Archive, Chunk, Error, Fault, Head, Object,
+    Archive, Chunk, Error, Fault, Head, Object, covered,
     error::About,
     layout::{self, Row, SettlingRound},
 };
@@ -82,6 +82,20 @@ impl EncodedChunk {
             closings: closings.into(),
             rows: rows.into(),
         })
+    }
+
+    /// The same without the certificates of ML-DSA that a later one in the chunk can stand for (X17).
+    #[must_use]
+    pub fn without_covered_certificates(self, known: &Committees) -> Self {
+        let (first, bodies): (_, &[Bytes]) = (&self.rows[0].certified, self.batches.parts.as_ref());
+        let Some(before) = covered::history_before(&first.header, bodies[1].clone()) else {
+            return self;
+        };
+        let mut rows = self.rows.to_vec();
+        covered::vouch(&mut rows, &before, known);
+        let stored = vec![covered::omit(&rows).to_bytes().into()];
+        let headers = Framed::new(self.headers.object, first.header.network, stored);
+        Self { rows: rows.into(), headers, ..self }
     }
 
     /// Its last header.

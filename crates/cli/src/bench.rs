@@ -6,6 +6,7 @@ use larkspur_harness::{Topology, bench, cluster, faults, proxy::Packets};
 use crate::{
     common::{Output, ParameterArgs, Result},
     run_args::RunArgs,
+    scheme::SchemeArg,
     trial::{self, TraceArgs},
 };
 
@@ -41,6 +42,8 @@ pub struct Args {
     report: Option<PathBuf>,
     #[command(flatten)]
     ledger: trial::LedgerArgs,
+    #[command(flatten)]
+    scheme: SchemeArg,
     #[command(flatten)]
     run: RunArgs,
     /// Plays a schedule drawn from the seed
@@ -84,6 +87,7 @@ async fn measure(args: Args, packets: Option<Packets>, output: Output) -> Result
         round: run.round_seconds,
         parameters: args.parameters.into(),
         copies: args.copies.of(members.into())?,
+        scheme: args.scheme.scheme,
         settings: run.set.clone(),
         attackers: run.attackers(seed, members)?,
         topology: Topology::named(&args.topology)?,

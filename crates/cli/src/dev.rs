@@ -5,6 +5,7 @@ use serde_json::json;
 
 use crate::{
     common::{Advise, Output, Result},
+    scheme::SchemeArg,
     trial,
 };
 
@@ -31,6 +32,8 @@ pub struct Args {
     copies: crate::copies::CopiesArg,
     #[command(flatten)]
     ledger: trial::LedgerArgs,
+    #[command(flatten)]
+    scheme: SchemeArg,
 }
 
 #[tokio::main(worker_threads = 1)]
@@ -40,6 +43,7 @@ pub async fn run(args: Args, output: Output) -> Result {
         base_port: Some(args.base_port).filter(|&port| port != 0),
         dir: args.dir,
         copies: args.copies.of(args.members.into())?,
+        scheme: args.scheme.scheme,
         may_stall_ledger: false,
         anvil: args.ledger.anvil(),
         ..Options::new(env::current_exe()?, args.members)
@@ -53,7 +57,9 @@ pub async fn run(args: Args, output: Output) -> Result {
 
 async fn serve(options: &Options, output: Output) -> Result<Infallible> {
     let mut cluster = match Cluster::start(options).await {
-        Err(error @ larkspur_harness::Error::NoAnvil(_)) => return Err(error.into()),
+        Err(error @ (larkspur_harness::Error::NoAnvil(_) | larkspur_harness::Error::Scheme(_))) => {
+            return Err(error.into());
+        }
         started => started.advise(
             "if another `larkspur dev` is running, stop it, or pass --dir and --base-port",
         )?,

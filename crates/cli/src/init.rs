@@ -7,7 +7,10 @@ use larkspur_harness::{
 use larkspur_proof::MemberId;
 use serde_json::json;
 
-use crate::common::{Output, ParameterArgs, Result};
+use crate::{
+    common::{Output, ParameterArgs, Result},
+    scheme::SchemeArg,
+};
 
 /// Lay out a whole committee for a test: keys, configuration and first disks
 ///
@@ -44,6 +47,8 @@ pub struct Args {
     copies: crate::copies::CopiesArg,
     #[command(flatten)]
     parameters: ParameterArgs,
+    #[command(flatten)]
+    scheme: SchemeArg,
 }
 
 pub fn run(args: Args, output: Output) -> Result {
@@ -72,6 +77,7 @@ pub fn run(args: Args, output: Output) -> Result {
         ledger_url: format!("http://{}:{}", args.ledger_host, args.base_port),
         parameters: args.parameters.into(),
         copies: args.copies.of(args.members.into())?,
+        scheme: args.scheme.scheme,
     };
     let layout = Layout::claim(&args.dir)?;
     let fingerprint = layout.write(&plan)?.fingerprint();

@@ -16,6 +16,7 @@ mod init;
 mod load;
 mod member;
 mod run_args;
+mod scheme;
 mod setup;
 mod trial;
 

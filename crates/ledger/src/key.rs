@@ -1,10 +1,12 @@
-//! The file that holds the ledger's secret. For a first key it is 32 bytes in hexadecimal. For a later
-//! one it is JSON, which also has the successions that lead to it.
+//! The file that holds the ledger's secret. For a first key of Ed25519 it is 32 bytes in hexadecimal.
+//! For any other it is JSON, which also has the successions that lead to it.
 
 use std::path::Path;
 
 use hex::FromHex;
-use larkspur_proof::{LedgerSecret, NetworkId, PublicKey, Scheme, SecretKey, Succession};
+use larkspur_proof::{
+    LedgerKey, LedgerSecret, NetworkId, PublicKey, Scheme, SecretKey, Succession,
+};
 use larkspur_store::key_file::{self, KeysError};
 use serde::{Deserialize, Serialize};
 
@@ -65,6 +67,17 @@ pub fn generate_key(path: &Path) -> Result<PublicKey, KeysError> {
     let seed: [u8; 32] = rand::random();
     key_file::create(path, &(hex::encode(seed) + "\n"))?;
     Ok(SecretKey::from_seed(&seed).public())
+}
+
+/// The same for a network's first key of the ledger, in either scheme.
+pub fn generate_ledger_key(path: &Path, scheme: Scheme) -> Result<LedgerKey, KeysError> {
+    let seed = rand::random();
+    match LedgerSecret::new(scheme, &seed, Vec::new()).ok().filter(LedgerSecret::signs_long) {
+        Some(secret) => {
+            Successor { secret: secret.clone(), seed }.save(path).map(|()| secret.public())
+        }
+        None => generate_key(path).map(LedgerKey::from),
+    }
 }
 
 /// Reads a key file, unless every user can.

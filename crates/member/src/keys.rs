@@ -7,7 +7,9 @@ use std::{
     time::Instant,
 };
 
-use larkspur_proof::{CertifyingSecret, Committee, MemberEntry, MemberId, PublicKey, SecretKey};
+use larkspur_proof::{
+    CertifyingSecret, Committee, MemberEntry, MemberId, PublicKey, Scheme, SecretKey,
+};
 use larkspur_store::key_file::{self, KeysError};
 use serde::{Deserialize, Serialize};
 
@@ -24,8 +26,17 @@ pub struct Keys {
     identity_seed: [u8; 32],
     #[serde(with = "hex")]
     certifying_seed: [u8; 32],
+    /// Absent for BLS, so that release 0.2.0 reads the file.
+    certifying_scheme: Option<LaterScheme>,
     /// If these keys replace others: the identity key that the member had at first.
     first_identity: Option<PublicKey>,
+}
+
+/// The schemes of certifying keys that came after BLS.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+enum LaterScheme {
+    #[serde(rename = "ml-dsa-65")]
+    MlDsa65,
 }
 
 /// A member's number in one committee, and the keys that it has there.
@@ -105,13 +116,25 @@ impl Keys {
 
     /// The keys for two secret random seeds.
     pub fn from_seeds(identity_seed: [u8; 32], certifying_seed: [u8; 32]) -> Self {
-        Self { identity_seed, certifying_seed, first_identity: None }
+        Self { identity_seed, certifying_seed, certifying_scheme: None, first_identity: None }
+    }
+
+    /// The keys of the same seeds, which certify with ML-DSA-65 if `scheme` is that, and otherwise with BLS.
+    #[must_use]
+    pub fn in_scheme(self, scheme: Scheme) -> Self {
+        let certifying_scheme = (scheme == Scheme::MlDsa65).then_some(LaterScheme::MlDsa65);
+        Self { certifying_scheme, ..self }
+    }
+
+    /// The scheme of the certifying key.
+    pub fn scheme(&self) -> Scheme {
+        self.certifying_scheme.map_or(Scheme::Bls, |LaterScheme::MlDsa65| Scheme::MlDsa65)
     }
 
     /// Fresh keys for the same member, which open the same data.
     #[must_use]
     pub fn successor(&self) -> Self {
-        Self::generate().replacing(self)
+        Self::generate().in_scheme(self.scheme()).replacing(self)
     }
 
     /// These keys, as the successors of `old`.
@@ -175,7 +198,8 @@ impl Keys {
 
     /// Signs headers.
     pub fn certifying(&self) -> CertifyingSecret {
-        CertifyingSecret::from_seed(&self.certifying_seed)
+        CertifyingSecret::of_scheme(self.scheme(), &self.certifying_seed)
+            .expect("it is one of the two")
     }
 
     /// What the operator publishes for the committee file.

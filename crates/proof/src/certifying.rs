@@ -15,6 +15,7 @@ use crate::{
 /// The IETF ciphersuites for BLS with proofs of possession.
 const SIGNATURE_SUITE: &[u8] = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 const POSSESSION_SUITE: &[u8] = b"BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
+const NAME_DOMAIN: Domain = Domain::new("larkspur/certifying-key/v1");
 /// Tags what an ML-DSA share signs.
 const SHARE_DOMAIN: Domain = Domain::new("larkspur/share/v1");
 
@@ -41,6 +42,14 @@ impl CertifyingKey {
         match self {
             Self::Bls(key) => key,
             Self::MlDsa65(key) => &key[..],
+        }
+    }
+
+    /// What people compare: a BLS key itself in hexadecimal, or a hash of a longer one.
+    pub fn name(&self) -> String {
+        match self {
+            Self::Bls(_) => self.to_string(),
+            Self::MlDsa65(key) => NAME_DOMAIN.hash(&key[..]).to_string(),
         }
     }
 

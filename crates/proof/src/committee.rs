@@ -22,6 +22,7 @@ const DETAILS_DOMAIN: Domain = Domain::new("larkspur/committee-details/v1");
 const DETAILS_WITH_SCHEMES_DOMAIN: Domain = Domain::new("larkspur/committee-details/v2");
 /// From version 3 on, a file has a key with this prefix, which names the first release that reads it.
 const NEEDS_PREFIX: &str = "needs-larkspur-";
+const NO_WAY_BACK: &str = "no kind of key may move back to an earlier scheme";
 
 /// The committee file as written, in JSON. [`Committee::new`] checks it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -91,6 +92,17 @@ impl CommitteeFile {
         self.schemes = Some(Schemes { ledger: key.scheme(), ..self.schemes() });
         (self.version, self.needs_release) = (Self::VERSION_WITH_SCHEMES, Some(true));
         (self.ledger.id, self.ledger_successions) = (LedgerId::Key(key), Some(successions));
+    }
+
+    /// Names the scheme of the certifying keys, and takes version 3 if that or the ledger's key needs
+    /// it. The file then names `protocol`, unless it has one.
+    pub fn set_certifying_scheme(&mut self, certifying: Scheme, protocol: u32) {
+        let schemes = Schemes { certifying, ledger: self.ledger.id.scheme(), ..self.schemes() };
+        if schemes != self.schemes() {
+            (self.schemes, self.protocol) = (Some(schemes), self.protocol.or(Some(protocol)));
+            (self.version, self.needs_release) = (Self::VERSION_WITH_SCHEMES, Some(true));
+            self.ledger_successions.get_or_insert_default();
+        }
     }
 
     /// Chooses [`Committee::copies`], which takes version 3. The file must name its protocol.
@@ -289,10 +301,7 @@ impl Committee {
             (new.network == old.network, "a successor must keep the network's id"),
             (Some(new.epoch) == old.epoch.checked_add(1), "a successor must have the next epoch"),
             (new.version >= old.version, "the file's version may not fall"),
-            (
-                schemes.all(|(old, new)| old.may_become(new)),
-                "no kind of key may move back to an earlier scheme",
-            ),
+            (schemes.all(|(old, new)| old.may_become(new)), NO_WAY_BACK),
             (
                 self.hands_ledger_to(new),
                 "a successor must keep the ledger's key or contract, unless that key has appointed the next",
@@ -303,6 +312,16 @@ impl Committee {
             (kept(|it| it.max_forced_per_round), "max_forced_per_round may not fall"),
         ];
         rules.iter().find(|(holds, _)| !holds).map_or(Ok(next), |(_, why)| Err(refused(why)))
+    }
+
+    /// Checks that a successor could have certifying keys of this scheme.
+    pub fn check_next_scheme(&self, certifying: Scheme) -> Result<(), Error> {
+        let present = self.file.schemes();
+        let checked = match present.certifying.may_become(certifying) {
+            true => Schemes { certifying, ..present }.check(present.ledger),
+            false => Err(NO_WAY_BACK),
+        };
+        checked.map_err(|why| Error::Committee(why.into()))
     }
 
     /// Rule H4: members cannot appoint a ledger.

@@ -61,6 +61,26 @@ impl Fixture {
         })
     }
 
+    /// The same members, with certifying keys of ML-DSA-65.
+    pub fn with_ml_dsa(&self) -> Self {
+        let mut file = self.committee.file().clone();
+        file.set_certifying_scheme(Scheme::MlDsa65, 11);
+        let certifiers = Self::give_keys(&mut file);
+        let committee = Arc::new(Committee::new(file).expect("the fixture is valid"));
+        Self { committee, certifiers, ..self.clone() }
+    }
+
+    /// Gives each member an ML-DSA key, whose seed is its identity key.
+    fn give_keys(file: &mut CommitteeFile) -> Vec<CertifyingSecret> {
+        let give = |member: &mut MemberEntry| {
+            let secret = CertifyingSecret::of_scheme(Scheme::MlDsa65, &member.identity_key.0);
+            let secret = secret.expect("certificates can have that scheme");
+            (member.certifying_key, member.possession) = (secret.public(), None);
+            secret
+        };
+        file.members.iter_mut().map(give).collect()
+    }
+
     /// The same committee, with a contract for its ledger. No chain has that contract.
     pub fn on_chain(&self) -> Self {
         let [chain_id, round_seconds] =
@@ -141,6 +161,8 @@ impl Fixture {
             members: members.map(usize::from).enumerate().map(entry).collect(),
         };
         edit(&mut file);
+        let is_bls = file.schemes().certifying == Scheme::Bls;
+        let certifiers = if is_bls { certifiers } else { Self::give_keys(&mut file) };
         let committee = Arc::new(Committee::new(file).expect("the fixture is valid"));
         let sender = SecretKey::from_seed(&Self::seed(254));
         Self { committee, identities, certifiers, ledger, sender }

@@ -18,7 +18,7 @@ import { Newest } from "./newest.js";
 import { type Carrier, OrderedStream, type StreamOptions } from "./ordered.js";
 import { type FindOptions, type Page, Pages } from "./pages.js";
 import { Posts } from "./posts.js";
-import type { Committee } from "./proof/committee.js";
+import { type Committee, hasBls } from "./proof/committee.js";
 import { Committees, type Trusted } from "./proof/epochs.js";
 import { ensure } from "./proof/error.js";
 import { findEvidence } from "./proof/evidence.js";
@@ -282,7 +282,8 @@ export class Client {
   }
 
   #postsTo(url: string, all: Map<string, Posts>, { inTurn = false } = {}): Posts {
-    const posts = all.get(url) ?? new Posts(url, this.#token, this.#certificate, inTurn);
+    const isBls = () => hasBls(this.#epochs.committees.newest);
+    const posts = all.get(url) ?? new Posts(url, this.#token, this.#certificate, isBls, inTurn);
     all.set(url, posts);
     return posts;
   }

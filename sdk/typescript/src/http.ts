@@ -73,8 +73,8 @@ export async function readLargeJson(response: HttpResponse): Promise<Json> {
 }
 
 /** Its items may be anything. */
-export async function readJsonList(response: HttpResponse): Promise<Json[]> {
-  const { list } = parseJson(`{"list":${await readText(response, MAX_LIST_CHARS)}}`);
+export async function readJsonList(response: HttpResponse, moreChars = 0): Promise<Json[]> {
+  const { list } = parseJson(`{"list":${await readText(response, MAX_LIST_CHARS + moreChars)}}`);
   if (!Array.isArray(list)) throw new Refusal("internal", "The answer is not a list.");
   return list;
 }

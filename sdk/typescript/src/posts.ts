@@ -1,6 +1,8 @@
 // Submitting to one member over HTTP. What is submitted in one turn of the event loop shares a request.
 
-import { toBase64 } from "#primitives";
+import { concatBytes } from "@noble/hashes/utils.js";
+
+import { fromBase64, toBase64 } from "#primitives";
 
 import { type Json, post, readJson, readJsonList } from "./http.js";
 import type { CertificateKind } from "./proof/header.js";
@@ -12,6 +14,8 @@ import { currentToken, type Token } from "./transport.js";
 /** Well within a member's limits, which are 1,000 and 1 MiB of base64. */
 const MAX_GROUP_TRANSACTIONS = 500;
 const MAX_GROUP_BYTES = 512 << 10;
+/** The longest certificate of ML-DSA-65, in base64. Each transaction may be in a batch of its own. */
+const MAX_CERTIFICATE_CHARS = 222_000;
 
 interface Group {
   readonly transactions: Transaction[];
@@ -32,6 +36,8 @@ export class Posts {
     readonly url: string,
     readonly token: Token | undefined,
     readonly certificate: CertificateKind,
+    /** Whether the newest known committee certifies with BLS. */
+    readonly isBls: () => boolean,
     /** For a stream, which submits only while `keepsOrder` holds. */
     readonly inTurn = false,
   ) {}
@@ -73,7 +79,7 @@ export class Posts {
       if (this.#filling === group) this.#filling = undefined;
       group.controller.abort();
     });
-    const answer = (await group.answers)[number];
+    const answer = completed(await group.answers, number);
     this.#takesGroups = true;
     if (!answer?.preconfirmation) throw refusalIn(answer ?? {});
     return answer;
@@ -84,7 +90,8 @@ export class Posts {
     const send = async () => {
       if (this.#filling === group) this.#filling = undefined;
       const transactions = group.transactions.map(({ bytes }) => toBase64(bytes));
-      return readJsonList(await this.#post("/v1/submissions", { transactions }, controller.signal));
+      const response = await this.#post("/v1/submissions", { transactions }, controller.signal);
+      return readJsonList(response, this.isBls() ? 0 : transactions.length * MAX_CERTIFICATE_CHARS);
     };
     const answers = nextTurn()
       .then(send)
@@ -98,5 +105,24 @@ export class Posts {
   async #post(path: string, body: Json, signal: AbortSignal) {
     const token = await currentToken(this.token, this.url);
     return post(this.url, path, signal, { ...body, certificate: this.certificate }, token);
+  }
+}
+
+/** A long certificate comes once in a list. The other answers of its batch continue the one that has it. */
+function completed(answers: Json[], number: number): Json | undefined {
+  const { continues, shared_bytes: shared, rest } = answers[number] ?? {};
+  const first = typeof continues === "number" ? answers[continues]?.preconfirmation : undefined;
+  if (typeof first !== "string" || typeof shared !== "number" || typeof rest !== "string") {
+    return answers[number];
+  }
+  try {
+    // Base64 has four digits for three bytes, so all but the last few shared bytes stay as they are.
+    const digits = 4 * Math.floor(shared / 3);
+    const odd = fromBase64(first.slice(digits, digits + 4)).subarray(0, shared % 3);
+    return {
+      preconfirmation: first.slice(0, digits) + toBase64(concatBytes(odd, fromBase64(rest))),
+    };
+  } catch {
+    throw new Refusal("internal", "The answer is not in base64.");
   }
 }

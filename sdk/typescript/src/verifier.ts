@@ -6,7 +6,7 @@ import { runnerFor } from "#runtime";
 import { type Runner, type Group, readGroup } from "./tasks.js";
 import { type Batch, type Entry, readBatchFront } from "./proof/batch.js";
 import { decode, type Hex, Reader } from "./proof/codec.js";
-import type { Committee } from "./proof/committee.js";
+import { type Committee, shortened } from "./proof/committee.js";
 import { Committees, type Trusted } from "./proof/epochs.js";
 import { readExcerpt } from "./proof/excerpt.js";
 import {
@@ -125,7 +125,7 @@ export class Verifier {
     if (headStart) await headStart;
     if (header.epoch > this.committee.epoch) await this.#catchUp?.();
     const committee = this.committees.of(header);
-    const key = toHex(bytes);
+    const key = shortened(toHex(bytes));
     let check = this.#certificates.get(key);
     if (!check) {
       this.#certificates.set(key, (check = this.#run("certifiedHeader", bytes, committee)));

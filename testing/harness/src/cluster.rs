@@ -32,7 +32,7 @@ pub use anvil::Anvil;
 pub use attackers::{Attackers, Choice};
 use larkspur_client::Client;
 use larkspur_ethereum::{Account, Ethereum};
-use larkspur_proof::{Committee, MemberId, MemberSet, Parameters};
+use larkspur_proof::{Committee, MemberId, MemberSet, Parameters, Scheme};
 pub use on_host::HostOptions;
 pub use process::Usage;
 pub(crate) use process::run;
@@ -74,6 +74,8 @@ pub struct Options {
     pub parameters: Parameters,
     /// The committee file's key `copies`.
     pub copies: Option<u32>,
+    /// See [`Plan::scheme`].
+    pub scheme: Scheme,
     /// Replace the defaults in every member's configuration.
     pub settings: Vec<Setting>,
     /// The delays between regions.
@@ -112,6 +114,7 @@ impl Options {
             anvil: None,
             parameters: Parameters::default(),
             copies: None,
+            scheme: Scheme::Bls,
             settings: Vec::new(),
             topology: Topology::default(),
             cuttable: false,
@@ -231,7 +234,13 @@ impl Cluster {
             settings.extend(options.settings.clone());
         }
         let ledger_url = network::url(network.ledger);
-        let plan = Plan { members, ledger_url, parameters, copies: options.copies };
+        let plan = Plan {
+            members,
+            ledger_url,
+            parameters,
+            copies: options.copies,
+            scheme: options.scheme,
+        };
         let committee = Arc::new(layout.write_for(&plan, round_seconds)?);
         if anvil.is_some() {
             larkspur_archive::mark(&layout.ledger_archive()).map_err(failed)?;

@@ -9,6 +9,9 @@ pub enum Error {
          repository's root, name it with --anvil"
     )]
     NoAnvil(String),
+    /// The committee file cannot have the scheme that was asked for.
+    #[error(transparent)]
+    Scheme(larkspur_proof::Error),
     /// Real packets cannot be played here.
     #[error("real packets need root (or `unshare --map-root-user`), /dev/net/tun and `ip`: {0}")]
     NoNamespace(String),

@@ -60,6 +60,8 @@ pub enum Action {
     Replace,
     /// Begins an epoch in which the targets have new keys.
     Rotate,
+    /// Begins an epoch in which every member has new keys, and certifies with ML-DSA-65.
+    ChangeScheme,
 }
 
 const SKEW_CLOCK: &str = "skew_clock";
@@ -95,6 +97,7 @@ const SPELLINGS: &[(Action, &str, &str)] = &[
     (Action::LedgerResume, "ledger_resume", ""),
     (Action::Replace, "replace", ""),
     (Action::Rotate, "rotate", ""),
+    (Action::ChangeScheme, "change_scheme", ""),
 ];
 
 impl Action {
@@ -133,7 +136,7 @@ impl Action {
 
     /// Whether it is a change of committee, which takes no member down.
     pub(crate) fn begins_epoch(self) -> bool {
-        matches!(self, Self::Replace | Self::Rotate)
+        matches!(self, Self::Replace | Self::Rotate | Self::ChangeScheme)
     }
 
     /// Whether it only changes a member's speed. A slow member is not faulty, so it excuses nothing.

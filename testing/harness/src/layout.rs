@@ -18,7 +18,7 @@ use larkspur_ethereum::contract_for;
 use larkspur_member::{Clients, Config, Keys};
 use larkspur_proof::{
     Address, Committee, CommitteeFile, Contract, LedgerEntry, LedgerId, MemberId, NetworkId,
-    Parameters,
+    Parameters, Scheme,
 };
 use larkspur_store::small_file::{self, Writing};
 
@@ -125,6 +125,8 @@ pub struct Plan {
     pub parameters: Parameters,
     /// The committee file's key `copies`.
     pub copies: Option<u32>,
+    /// Of the certifying keys. With ML-DSA-65, the ledger's key has that too.
+    pub scheme: Scheme,
 }
 
 /// Names the files in a committee's directory.
@@ -218,15 +220,17 @@ impl Layout {
                 round_seconds,
             }),
             None => {
-                let key = larkspur_ledger::generate_key(&self.ledger_key()).map_err(failed)?;
+                let key = larkspur_ledger::generate_ledger_key(&self.ledger_key(), plan.scheme)
+                    .map_err(failed)?;
                 let (data, mirror) = (self.ledger_data(), self.ledger_mirror());
                 let dirs = larkspur_ledger::Directories { data, mirror };
                 larkspur_ledger::create_directories(&dirs, &key).map_err(failed)?;
-                LedgerId::Key(key.into())
+                LedgerId::Key(key)
             }
         };
         let issuer = larkspur_ledger::generate_key(&self.dir.join(ISSUER_FILE)).map_err(failed)?;
-        let keys: Vec<_> = plan.members.iter().map(|_| Keys::generate()).collect();
+        let keys: Vec<_> =
+            plan.members.iter().map(|_| Keys::generate().in_scheme(plan.scheme)).collect();
         let entry = |(number, (keys, (endpoints, _))): (usize, (&Keys, &(Endpoints, _)))| {
             let (peer, api) = [endpoints.peer_port, endpoints.api_port]
                 .map(|port| format!("{}:{port}", endpoints.host))
@@ -251,13 +255,20 @@ impl Layout {
                 (CommitteeFile::VERSION_WITH_PROTOCOL, Some(PROTOCOL_VERSION.into()));
         }
         plan.copies.inspect(|&copies| file.set_copies(copies));
+        let checked = |file| {
+            Committee::new(file).map_err(|error| match plan.scheme {
+                Scheme::Bls => failed(error),
+                _ => Error::Scheme(error),
+            })
+        };
+        file.set_certifying_scheme(plan.scheme, PROTOCOL_VERSION.into());
         if let Some(round_seconds) = round_seconds {
-            let first = Committee::new(file.clone()).map_err(failed)?;
+            let first = checked(file.clone())?;
             file.ledger.id =
                 LedgerId::Contract(contract_for(&first, Anvil::CHAIN_ID, round_seconds));
         }
         let json = serde_json::to_string_pretty(&file).map_err(failed)? + "\n";
-        let committee = Committee::new(file).map_err(failed)?;
+        let committee = checked(file)?;
         for (id, (keys, (endpoints, settings))) in
             committee.ids().zip(keys.iter().zip(&plan.members))
         {
@@ -370,6 +381,7 @@ mod tests {
             ledger_url,
             parameters: Default::default(),
             copies: None,
+            scheme: Scheme::Bls,
         })?;
         Ok((layout, committee))
     }

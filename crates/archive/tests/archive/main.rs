@@ -8,5 +8,6 @@ mod layout;
 mod location;
 mod pruning;
 mod reading;
+mod schemes;
 mod stage;
 mod writing;

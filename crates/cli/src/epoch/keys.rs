@@ -8,11 +8,13 @@ use std::{
 use anyhow::{Context, anyhow};
 use larkspur_client::{Certificates, Client, Options};
 use larkspur_member::{KeyRing, Keys};
+use larkspur_proof::Scheme;
 use serde_json::json;
 
 use super::MemberArgs;
 use crate::{
     common::{Advise, Output, Result, for_client, open_node},
+    scheme::{CERTIFYING, one_of},
     setup::create_json,
     user,
 };
@@ -32,6 +34,9 @@ pub struct NewArgs {
     // Use it with `next_key_command` (journal 841).
     #[arg(long)]
     print_secret: bool,
+    /// The scheme of the new certifying key. All members move together [default: the present one]
+    #[arg(long, value_parser = one_of(CERTIFYING))]
+    scheme: Option<Scheme>,
 }
 
 /// Erase your member's old keys, once its new ones have a seat and the old epoch has settled
@@ -50,10 +55,18 @@ pub async fn make(args: NewArgs, output: Output) -> Result {
         return Err(anyhow!("this member's keys are not kept in files"))
             .advise("pass --print-secret, store what it prints, and set `next_key_command`");
     }
+    let scheme = args.scheme.unwrap_or(ring.current().scheme());
+    known.newest().check_next_scheme(scheme).advise("leave out --scheme")?;
     // Keys of an earlier attempt are used again, as a plan with them may still be carried out.
     let path = KeyRing::next_file(&config);
     let is_made = !args.print_secret && path.exists();
-    let keys = if is_made { Keys::load(&path)? } else { ring.current().successor() };
+    let keys =
+        if is_made { Keys::load(&path)? } else { ring.current().successor().in_scheme(scheme) };
+    if args.scheme.is_some() && keys.scheme() != scheme {
+        return Err(anyhow!("{} has keys of {} already", path.display(), keys.scheme())).advise(
+            "once no plan with those can still be carried out, delete it and run this again",
+        );
+    }
     if known.all().iter().any(|committee| keys.member_in(committee).is_some()) {
         return Err(anyhow!("the keys in {} have had a seat already", path.display()))
             .advise("if that file came back with a backup, delete it and run this again");

@@ -5,12 +5,13 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, anyhow, ensure};
 use larkspur_client::Client;
 use larkspur_proof::{
-    Committee, CommitteeFile, Digest, MemberEntry, Plan, Succession, codec::Codec,
+    Committee, CommitteeFile, Digest, MemberEntry, Plan, Scheme, Succession, codec::Codec,
 };
 
 use super::{ask_network, invalid, now_ms, show::Summary};
 use crate::{
     common::{Advise, Output, Result, TrustArgs},
+    scheme::{CERTIFYING, one_of},
     setup::read_json,
     user::{self, OutArgs},
 };
@@ -31,9 +32,12 @@ pub struct Args {
     /// Give the seat of the member of this name to a new one
     #[arg(long, value_name = "NAME=ENTRY", value_parser = assignment)]
     replace: Vec<(String, String)>,
-    /// Give the member that this entry names the entry's keys
-    #[arg(long, value_name = "ENTRY")]
+    /// Give the member that each entry names the entry's keys
+    #[arg(long, value_name = "ENTRY", num_args = 1..)]
     rotate: Vec<PathBuf>,
+    /// Move certificates to this scheme, for good. Every member needs an entry with such a key
+    #[arg(long, value_parser = one_of(CERTIFYING))]
+    scheme: Option<Scheme>,
     /// Change where other members reach a member
     #[arg(long, value_name = "NAME=HOST:PORT", value_parser = assignment)]
     peer_address: Vec<(String, String)>,
@@ -98,6 +102,11 @@ pub async fn run(args: Args, output: Output) -> Result {
     let mut file = args.next_file(current.file()).advise(advice)?;
     let checked = file.copies.map(|it| Committee::check_copies_of(file.members.len(), it));
     checked.transpose().advise("choose the next committee's copies with --copies")?;
+    if let Some(scheme) = args.scheme {
+        current.check_next_scheme(scheme).map_err(invalid)?;
+        file.set_certifying_scheme(scheme, larkspur_member::protocol());
+    }
+    require_one_scheme(&file)?;
     if let Some(name) = args.ledger_key {
         name_ledger_key(&mut file, name, &client).await?;
     }
@@ -108,6 +117,23 @@ pub async fn run(args: Args, output: Output) -> Result {
     let path = out.write(None, "lkpl", &plan.to_bytes())?;
     let next = format!("Send {} to every operator of both committees.", path.display());
     output.print(&summary, format_args!("{summary}\n{next}"))
+}
+
+fn require_one_scheme(file: &CommitteeFile) -> Result {
+    let scheme = file.schemes().certifying;
+    let others = file.members.iter().filter(|it| it.certifying_key.scheme() != scheme);
+    let names = Vec::from_iter(others.map(|it| it.name.as_str()));
+    if names.is_empty() {
+        return Ok(());
+    }
+    Err(invalid(anyhow!(
+        "these members' certifying keys are not of {scheme}: {}",
+        names.join(", ")
+    ))
+    .advise(
+        "to change the scheme, pass --scheme, and --rotate with every member's entry from \
+             `larkspur epoch new-keys --scheme`",
+    ))
 }
 
 /// The ledger's signatures carry the successions, so they are taken from its newest round.

@@ -78,10 +78,14 @@ fn changes(old: &CommitteeFile, new: &CommitteeFile) -> Vec<String> {
         let Some(before) = seat(old, name) else {
             lines.push(format!("{name} joins as member {number}, at {peer_address} and {url}"));
             lines.push(format!("{name}: identity_key is {}", json!(identity_key)));
-            lines.push(format!("{name}: certifying_key is {}", json!(certifying_key)));
+            lines.push(format!("{name}: certifying_key is {}", json!(certifying_key.name())));
             continue;
         };
-        let [mut was, mut is] = [&old.members[before], member].map(|entry| json!(entry));
+        let [mut was, mut is] = [&old.members[before], member].map(|entry| {
+            let mut fields = json!(entry);
+            fields["certifying_key"] = entry.certifying_key.name().into();
+            fields
+        });
         (was["number"], is["number"]) = (before.into(), number.into());
         lines.extend(differences(&format!("{name}: "), &was, &is));
     }
@@ -95,6 +99,10 @@ fn changes(old: &CommitteeFile, new: &CommitteeFile) -> Vec<String> {
         json!({ "key": file.ledger.key().map(LedgerKey::name), "scheme": file.schemes().ledger, "url": file.ledger.url })
     });
     lines.extend(differences("the ledger's ", &was, &is));
+    let scheme = new.schemes().certifying;
+    if scheme != old.schemes().certifying {
+        lines.push(format!("certificates move to the scheme {scheme}, and can never move back"));
+    }
     if new.version > old.version.max(CommitteeFile::VERSION_WITH_PROTOCOL) {
         lines.push(format!(
             "the file gets version {}, which release 0.2.0 cannot read",

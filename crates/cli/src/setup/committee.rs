@@ -11,7 +11,7 @@ use anyhow::{Context, anyhow};
 use larkspur_chain::rules::PROTOCOL_VERSION;
 use larkspur_ethereum::contract_for;
 use larkspur_proof::{
-    Address, Committee, CommitteeFile, Contract, LedgerEntry, LedgerId, NetworkId,
+    Address, Committee, CommitteeFile, Contract, LedgerEntry, LedgerId, NetworkId, Scheme,
 };
 use serde_json::{Value, json};
 
@@ -87,6 +87,8 @@ pub fn assemble(args: AssembleArgs, output: Output) -> Result {
         file.protocol = Some(PROTOCOL_VERSION.into());
         file.set_copies(copies);
     }
+    let scheme = file.members.first().map_or(Scheme::Bls, |it| it.certifying_key.scheme());
+    file.set_certifying_scheme(scheme, PROTOCOL_VERSION.into());
     require_legible(&file).map_err(invalid)?;
     if let Some(Contract { chain_id, round_seconds, .. }) = contract {
         let first = Committee::new(file.clone()).map_err(invalid)?;
@@ -163,6 +165,9 @@ fn describe(committee: &Committee) -> Result<String> {
     if committee.has_fewer_copies() {
         let (copies, quorum) = (committee.copies(), committee.quorum());
         writeln!(text, "copies       {copies} of each payload, and not a quorum's {quorum}")?;
+    }
+    if let Some(schemes) = file.schemes {
+        writeln!(text, "schemes      {}", json!(schemes))?;
     }
     writeln!(text, "limits       {}", json!(file.parameters))?;
     writeln!(text, "fingerprint  {}\n", committee.fingerprint())?;

@@ -10,11 +10,14 @@ use anyhow::{Context, ensure};
 use larkspur_api::is_valid_url;
 use larkspur_ledger::{Directories, create_directories};
 use larkspur_member::Keys;
-use larkspur_proof::{LedgerEntry, LedgerId};
+use larkspur_proof::{LedgerEntry, LedgerId, Scheme};
 use serde::Serialize;
 
 use super::{ENTRY_FILE, create_dir, create_json, permit};
-use crate::common::{Advise, Output, Result};
+use crate::{
+    common::{Advise, Output, Result},
+    scheme::{SchemeArg, one_of},
+};
 
 const KEEP_KEYS: &str = "use a directory that you can write to. Keys are never replaced";
 
@@ -33,6 +36,8 @@ pub struct MemberArgs {
     /// Where clients will reach it, as in `https://sequencer.example.com`
     #[arg(long, value_parser = url)]
     url: String,
+    #[command(flatten)]
+    scheme: SchemeArg,
 }
 
 /// Step 1, for the ledger: make its key, its two directories, and the entry to publish
@@ -50,11 +55,17 @@ pub struct LedgerArgs {
     /// Where members and clients will reach it
     #[arg(long, value_parser = url)]
     url: String,
+    /// The scheme of its key
+    // Gains settlement proofs that outlive Ed25519. Off because each grows by 3.3 kB, and release 0.2.0
+    // cannot read them. Turn it on where receipts are kept for years (journal 2700).
+    #[arg(long, default_value = "ed25519", value_parser = one_of(["ed25519", "ml-dsa-65"]))]
+    scheme: Scheme,
 }
 
 pub fn member(args: MemberArgs, output: Output) -> Result {
     create_unused_dir(&args.dir).advise(KEEP_KEYS)?;
-    let (keys, path) = (Keys::generate(), args.dir.join("member.key"));
+    let (keys, path) =
+        (Keys::generate().in_scheme(args.scheme.scheme), args.dir.join("member.key"));
     keys.save(&path).advise(KEEP_KEYS)?;
     permit::issue(&path)?;
     publish(&keys.entry(args.name, args.peer_address, args.url), &path, output)
@@ -63,13 +74,13 @@ pub fn member(args: MemberArgs, output: Output) -> Result {
 pub fn ledger(args: LedgerArgs, output: Output) -> Result {
     create_unused_dir(&args.dir).advise(KEEP_KEYS)?;
     let path = args.dir.join("ledger.key");
-    let key = larkspur_ledger::generate_key(&path).advise(KEEP_KEYS)?;
+    let key = larkspur_ledger::generate_ledger_key(&path, args.scheme).advise(KEEP_KEYS)?;
     // Only a new key gets a directory (G21), so one that could not get it is of no use.
     let data = args.data.unwrap_or_else(|| args.dir.join("data"));
     create_directories(&Directories::new(data, args.mirror), &key)
         .inspect_err(|_| _ = fs::remove_file(&path))
         .advise("give --data and --mirror two empty directories that you can write to")?;
-    publish(&LedgerEntry { id: LedgerId::Key(key.into()), url: args.url }, &path, output)
+    publish(&LedgerEntry { id: LedgerId::Key(key), url: args.url }, &path, output)
 }
 
 /// A directory holds one entry, so one that has it is refused before anything is made there.

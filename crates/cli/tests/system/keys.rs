@@ -18,13 +18,13 @@ use crate::{
 
 const KEY: &str = "ledger/ledger.key";
 
-async fn succeed(dir: &Path, arguments: &str) -> Value {
+pub async fn succeed(dir: &Path, arguments: &str) -> Value {
     let (code, mut said) = within(arguments, larkspur(dir, arguments)).await;
     assert_eq!(code, 0, "{arguments}: {said:?}");
     said.pop().unwrap_or_default()
 }
 
-async fn fail(dir: &Path, arguments: &str, why: &str) {
+pub async fn fail(dir: &Path, arguments: &str, why: &str) {
     let (code, said) = within(arguments, larkspur(dir, arguments)).await;
     assert!(code != 0 && format!("{said:?}").contains(why), "{arguments}: {said:?}");
 }
@@ -49,7 +49,7 @@ async fn plan(dir: &Path, key: &str) -> String {
     plan["digest"].as_str().unwrap().to_owned()
 }
 
-fn sign_as(member: u8, digest: &str) -> String {
+pub fn sign_as(member: u8, digest: &str) -> String {
     format!("epoch sign plan.lkpl --config member-{member}/member.toml --digest {digest}")
 }
 

@@ -25,6 +25,7 @@ mod ports;
 mod reconcile;
 mod restores;
 mod schedules;
+mod schemes;
 mod settlement;
 mod stage;
 mod strangers;

@@ -222,9 +222,10 @@ impl Archiver {
         let own = self.shared.off_thread(read_own).await?;
         let lacking = Chunk::LEN as usize - own.len();
         let fetched = supply::batches(&self.shared, chunk.first(), lacking).await?;
-        let encode = move |_: &Shared| {
+        let encode = move |shared: &Shared| {
             let fetched = fetched.iter().map(|batch| Bytes::from(batch.to_bytes()));
-            Ok(EncodedChunk::new(chunk, fetched.chain(own.into_iter().rev()).collect()))
+            let encoded = EncodedChunk::new(chunk, fetched.chain(own.into_iter().rev()).collect());
+            Ok(encoded.map(|it| it.without_covered_certificates(&shared.known())))
         };
         Ok(self.shared.off_thread(encode).await??)
     }

@@ -144,7 +144,12 @@ impl Shared {
             let charged = connection.clone();
             self.log.read(connection, move |log| {
                 let entries = log.entries(some).collect::<Result<Vec<_>, _>>()?;
-                Ok((charged.buffer(entries.iter().map(bytes_of).sum()), entries))
+                Ok((
+                    charged.buffer(
+                        entries.iter().map(|it| bytes_of(it) + certificate_bytes(it)).sum(),
+                    ),
+                    entries,
+                ))
             })
         };
         let turns = Vec::from_iter(indexes.chunks(ENTRIES_A_TURN).map(<[_]>::to_vec));
@@ -160,7 +165,7 @@ impl Shared {
                         last.push(entry)
                     }
                     _ => {
-                        bytes += HEADER_BYTES;
+                        bytes += HEADER_BYTES + certificate_bytes(&entry);
                         batches.push(vec![entry]);
                     }
                 }
@@ -192,4 +197,9 @@ impl Shared {
 
 fn bytes_of(entry: &ProvedEntry) -> usize {
     entry.transaction.bytes().len() + PROOF_BYTES
+}
+
+/// The certificate that takes this one's place may have every member's share, and this a quorum's.
+fn certificate_bytes(entry: &ProvedEntry) -> usize {
+    entry.certified.certificate.encoded_bytes() * 3 / 2
 }

@@ -7,7 +7,7 @@ use std::{
     path::Path,
 };
 
-use larkspur_proof::{LedgerKey, PublicKey};
+use larkspur_proof::LedgerKey;
 use larkspur_store::DirectoryRole;
 
 use super::{
@@ -25,14 +25,17 @@ const OLD_FORMAT: &str = "rounds.0";
 /// Makes the directories from which the ledger signs its first round. Each must be missing or empty.
 ///
 /// Call it only for a key that was just made. With a second pair, a key signs its rounds again.
-pub fn create_directories(dirs: &Directories, key: &PublicKey) -> Result<(), DiskError> {
+pub fn create_directories(
+    dirs: &Directories,
+    key: &(impl Clone + Into<LedgerKey>),
+) -> Result<(), DiskError> {
     dirs.create()?;
     for dir in dirs.both() {
         if !has_only(dir, |_| false)? {
             return Err(DiskError::Io(dir.into(), io::ErrorKind::DirectoryNotEmpty.into()));
         }
     }
-    create_files(dirs, &(*key).into())
+    create_files(dirs, &key.clone().into())
 }
 
 /// Restoring (G29): if both directories are missing or empty, makes them the oldest possible copy.

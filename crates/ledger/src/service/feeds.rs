@@ -165,7 +165,7 @@ impl<T> Cursor<T> {
             let batch = ledger.archived_batch(payer, height).await?;
             (batch.certified.clone(), Some(Bytes::from(batch.to_bytes())))
         };
-        let charge = payer.buffer(batch.as_ref().map_or(size_of::<CertifiedHeader>(), Bytes::len));
+        let charge = payer.buffer(bytes_of(&header, batch.as_ref()));
         self.next = Start::Height(height.plus(self.stride));
         Ok((vec![((self.encode)(Item::Batch(&header, batch)), charge)], self))
     }
@@ -198,12 +198,15 @@ impl<T> Cursor<T> {
             let header = ledger.batches.certified_header(height)?;
             let batch =
                 (!self.headers_only).then(|| ledger.batches.batch_bytes(height)).transpose()?;
-            let charge =
-                payer.buffer(batch.as_ref().map_or(size_of::<CertifiedHeader>(), Bytes::len));
+            let charge = payer.buffer(bytes_of(&header, batch.as_ref()));
             bytes += charge.bytes();
             chunk.push(((self.encode)(Item::Batch(&header, batch)), charge));
             self.next = Start::Height(height.plus(self.stride));
         }
         Ok((chunk, self))
     }
+}
+
+fn bytes_of(header: &CertifiedHeader, batch: Option<&Bytes>) -> usize {
+    batch.map_or(size_of_val(header) + header.certificate.encoded_bytes(), Bytes::len)
 }

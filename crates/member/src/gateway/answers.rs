@@ -14,7 +14,7 @@ use larkspur_api::{
 };
 use larkspur_chain::HeldBatch;
 use larkspur_proof::{
-    CertificateKind, ConfirmedHeader, Transaction, TxId,
+    CertificateKind, ConfirmedHeader, Scheme, Transaction, TxId,
     codec::Codec,
     merkle::{Path, Tree},
 };
@@ -35,8 +35,10 @@ const MAX_WAIT: Duration = Duration::from_secs(8);
 const MAX_DISK_WAIT: Duration = Duration::from_secs(3);
 /// Once a stream has waited this long for the disk, whatever else needs that is refused on arrival.
 const DISK_BACKLOG: Duration = Duration::from_secs(1);
-/// With these two, a response stays far below the 4 MiB that gRPC clients read by default.
+/// With these, a response stays well below the 4 MiB that gRPC clients read by default.
 const MAX_GROUP: usize = 512;
+/// A group of ML-DSA is longer, so that its certificate goes once for nearly every batch and stream.
+const MAX_ML_DSA_GROUP: usize = 4_096;
 const FULL_RESPONSE_BYTES: usize = 128 << 10;
 /// About what an answer takes in memory beyond its encoding.
 const ANSWER_OVERHEAD_BYTES: usize = 256;
@@ -173,7 +175,9 @@ pub(super) fn confirm_by_paths(
     let (certified_header, now) = (Bytes::from(certified.to_bytes()), Instant::now());
     tickets.sort_by_key(|(_, ticket)| ticket.stream());
     let streams = tickets.chunk_by(|(_, a), (_, b)| a.stream() == b.stream());
-    for group in streams.flat_map(|stream| stream.chunks(MAX_GROUP)) {
+    let is_bls = certified.certificate().signature.scheme() == Scheme::Bls;
+    let most = if is_bls { MAX_GROUP } else { MAX_ML_DSA_GROUP };
+    for group in streams.flat_map(|stream| stream.chunks(most)) {
         let queue = &group[0].1.queue;
         queue.metrics.confirmed(now, group.iter().map(|(_, ticket)| now - ticket.arrived));
         let confirmed = group.iter().map(|&(entry, ref ticket)| {

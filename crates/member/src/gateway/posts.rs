@@ -1,6 +1,6 @@
 //! Submitting over HTTP: one transaction, or many.
 
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
 
 use axum::{
     Extension, Json,
@@ -13,13 +13,13 @@ use bytes::Bytes;
 use futures::{StreamExt, stream};
 use larkspur_api::{
     Code, ErrorBody, Refusal,
-    json::{from_base64, malformed},
+    json::{bytes_in_base64, from_base64, malformed},
     server::Connection,
     v1,
 };
 use larkspur_logserver::json::Confirmation;
 use larkspur_proof::{
-    CertificateKind, ConfirmedHeader, Preconfirmation, Transaction, codec::Codec,
+    CertificateKind, ConfirmedHeader, Preconfirmation, Scheme, Transaction, codec::Codec,
 };
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout_at};
@@ -74,7 +74,44 @@ struct SubmissionsBody {
 #[serde(untagged)]
 enum Answer {
     Confirmed(Confirmation),
+    Continued(Continuation),
     Refused(ErrorBody),
+}
+
+/// Stands for a confirmation whose certificate is of ML-DSA-65, and is in an earlier answer of the list.
+/// Its pre-confirmation file is the first `shared_bytes` of that answer's, followed by `rest`.
+#[derive(Serialize, ToSchema)]
+struct Continuation {
+    /// The number of that answer, from 0.
+    continues: usize,
+    /// How many bytes the two files have in common.
+    shared_bytes: usize,
+    /// The remaining bytes of the file, in base64.
+    #[schema(format = Byte)]
+    rest: String,
+}
+
+/// The answers so far that hold a long certificate, with their numbers.
+#[derive(Default)]
+struct Sent(Vec<(ConfirmedHeader, usize)>);
+
+impl Sent {
+    fn answer(&mut self, number: usize, confirmed: Preconfirmation) -> Answer {
+        let certified = &confirmed.certified;
+        if certified.certificate().signature.scheme() == Scheme::Bls {
+            return Answer::Confirmed(confirmed.into());
+        }
+        let Some(&(_, continues)) = self.0.iter().rfind(|(sent, _)| sent == certified) else {
+            self.0.push((certified.clone(), number));
+            return Answer::Confirmed(confirmed.into());
+        };
+        let mut rest = confirmed.id.to_bytes();
+        confirmed.entry.write(&mut rest);
+        confirmed.path.write(&mut rest);
+        confirmed.transaction.write(&mut rest);
+        let shared_bytes = confirmed.to_bytes().len() - rest.len();
+        Answer::Continued(Continuation { continues, shared_bytes, rest: bytes_in_base64(&rest) })
+    }
 }
 
 /// Submit many transactions
@@ -101,10 +138,20 @@ pub(super) async fn submit_many(
     if !(1..=MAX_TRANSACTIONS).contains(&transactions.len()) {
         return Err(miscounted());
     }
-    let charge = connection.buffer(body.len() + transactions.len() * OUTCOME_BYTES);
+    let mut charge = connection.buffer(body.len() + transactions.len() * OUTCOME_BYTES);
     drop(body);
     let outcomes = outcomes(shared, connection, headers, transactions, certificate).await?;
-    let answers = stream::iter(outcomes).enumerate().chunks(ANSWERS_PER_TURN).then(encode_answers);
+    let certificates = outcomes.iter().flatten().map(|it| it.certified.certificate());
+    let distinct = BTreeMap::from_iter(certificates.map(|it| (it.signature.bytes().as_ptr(), it)));
+    // Each is kept until the end, and its encoding while that waits to be sent.
+    charge
+        .resize(charge.bytes() + 3 * distinct.values().map(|it| it.encoded_bytes()).sum::<usize>());
+    let mut sent = Sent::default();
+    let answers = stream::iter(outcomes).enumerate().chunks(ANSWERS_PER_TURN).then(async |some| {
+        tokio::task::yield_now().await;
+        some
+    });
+    let answers = answers.map(move |some| encode_answers(some, &mut sent));
     let pieces = answers.chain(stream::iter([b"]".to_vec()])).map(move |piece| {
         let _until_all_is_sent = &charge;
         Ok::<_, Infallible>(piece)
@@ -113,12 +160,14 @@ pub(super) async fn submit_many(
 }
 
 /// A piece of the JSON array, from outcomes with their numbers.
-async fn encode_answers(outcomes: Vec<(usize, Result<Preconfirmation, Refusal>)>) -> Vec<u8> {
-    tokio::task::yield_now().await;
+fn encode_answers(
+    outcomes: Vec<(usize, Result<Preconfirmation, Refusal>)>,
+    sent: &mut Sent,
+) -> Vec<u8> {
     let mut piece = Vec::new();
     for (number, outcome) in outcomes {
         let answer = match outcome {
-            Ok(preconfirmation) => Answer::Confirmed(preconfirmation.into()),
+            Ok(preconfirmation) => sent.answer(number, preconfirmation),
             Err(refusal) => Answer::Refused(refusal.into()),
         };
         piece.push(if number == 0 { b'[' } else { b',' });

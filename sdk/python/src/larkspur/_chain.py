@@ -9,15 +9,18 @@ from typing import NamedTuple, Self
 
 from py_arkworks_bls12381 import G2Point
 
-from ._committee import Committee
+from ._committee import MAX_BLS_SUCCESSOR_BYTES, MAX_ML_DSA_MEMBERS, Committee
 from ._crypto import (
+    ML_DSA_SIGNATURE_BYTES,
     SIG,
     EntryProof,
     bls,
     entry_leaf,
     header_leaf,
+    ml_dsa,
     proves,
     root,
+    tagged,
     tagged_hash,
     void_leaf,
 )
@@ -29,6 +32,8 @@ from ._transaction import Transaction
 
 MAX_BATCH_BYTES = 16 << 20
 _MAX_CHECKPOINT_BYTES, _MAX_CLOSING_CHECKPOINT_BYTES = 32 << 10, 128 << 10
+# The same, if it ends with a file that is too long to have BLS keys.
+_MAX_LONG_CHECKPOINT_BYTES = 320 << 10
 _BATCH_VERSION = 3
 _HEADER_BYTES = 325
 # A header's signers answer for this many headers before it.
@@ -37,6 +42,8 @@ MAX_LOOKBACK = 256
 _PLAIN_CERTIFIED_BYTES = 390
 # The byte after a header, which is 0 for a final certificate with no voucher.
 _VOUCHED, _EARLY = 1, 2
+# Added to that byte if the certificate is of ML-DSA-65.
+_ML_DSA = 0x30
 # That many empty transactions fill a batch.
 _MAX_SLOTS = 133_152
 # How far log time may be ahead of a verifier's clock.
@@ -124,6 +131,8 @@ class Header:
 
     def check_checkpoint_size(self, checkpoint: bytes) -> None:
         limit = _MAX_CLOSING_CHECKPOINT_BYTES if self.closes_epoch else _MAX_CHECKPOINT_BYTES
+        if self.closes_epoch and int.from_bytes(checkpoint[-4:]) > MAX_BLS_SUCCESSOR_BYTES:
+            limit = _MAX_LONG_CHECKPOINT_BYTES
         require(len(checkpoint) <= limit, "malformed", "the checkpoint is too long")
 
     @property
@@ -222,7 +231,7 @@ class ConfirmedHeader:
     def read(cls, reader: Reader) -> "ConfirmedHeader":
         # The pre-confirmations of one batch share their header, so it is decoded once.
         plain = reader.peek(_PLAIN_CERTIFIED_BYTES)
-        if len(plain) == _PLAIN_CERTIFIED_BYTES and plain[_HEADER_BYTES] != _VOUCHED:
+        if len(plain) == _PLAIN_CERTIFIED_BYTES and plain[_HEADER_BYTES] in (0, _EARLY):
             return _decode_plain(reader.take(len(plain)))
         return _read_confirmed(reader)
 
@@ -266,8 +275,17 @@ class _Same:
 
 
 def _is_signed(by: _Same, signers: tuple[int, ...], message: bytes, signature: bytes) -> bool:
-    keys = (by.committee.members[signer].certifying_key for signer in signers)
-    return bls(sum(keys, G2Point.identity()), SIG, message, signature)
+    """The keys alone decide the scheme. A signature of the other has the wrong length."""
+    keys = [by.committee.members[signer].certifying_key for signer in signers]
+    if points := [key for key in keys if not isinstance(key, bytes)]:
+        return len(signature) == 48 and bls(
+            sum(points, G2Point.identity()), SIG, message, signature
+        )
+    size, signed = ML_DSA_SIGNATURE_BYTES, tagged(b"share", message)
+    return len(signature) == size * len(keys) and all(
+        isinstance(key, bytes) and ml_dsa(key, signed, signature[at * size : (at + 1) * size])
+        for at, key in enumerate(keys)
+    )
 
 
 # The batches of a page share a few vouchers.
@@ -286,11 +304,16 @@ class CertifiedHeader(ConfirmedHeader):
 def _read_confirmed(reader: Reader) -> ConfirmedHeader:
     start = reader.at
     header, kind = Header.read(reader), reader.u8()
+    is_ml_dsa = kind >= _ML_DSA
+    kind -= _ML_DSA * is_ml_dsa
     require(kind <= _EARLY, "version", "this package knows no such kind of certificate")
     voucher = Voucher(Header.read(reader), reader.path()) if kind == _VOUCHED else None
     bits = int.from_bytes(reader.take(16))
     signers = tuple(member for member in range(bits.bit_length()) if bits >> member & 1)
-    rest = (voucher, signers, reader.take(48), reader.since(start))
+    fits = not is_ml_dsa or len(signers) <= MAX_ML_DSA_MEMBERS
+    require(fits, "malformed", "a certificate of ml-dsa-65 has at most 50 signers")
+    signature = reader.take(ML_DSA_SIGNATURE_BYTES * len(signers) if is_ml_dsa else 48)
+    rest = (voucher, signers, signature, reader.since(start))
     if kind == _EARLY:
         return ConfirmedHeader(header, CertificateKind.EARLY, *rest)
     return CertifiedHeader(header, CertificateKind.FINAL, *rest)

@@ -8,7 +8,7 @@ from typing import Any, NamedTuple, Self
 
 from py_arkworks_bls12381 import G2Point
 
-from ._crypto import POP, bls, bls_point, tagged_hash
+from ._crypto import ML_DSA_KEY_BYTES, POP, bls, bls_point, tagged_hash
 from ._encoding import decode
 from ._errors import Invalid, require
 from ._succession import (
@@ -23,7 +23,8 @@ from ._succession import (
     may_become,
 )
 
-_MAX_SUCCESSOR_BYTES = 96_000
+MAX_BLS_SUCCESSOR_BYTES, _MAX_SUCCESSOR_BYTES = 96_000, 294_000
+MAX_ML_DSA_MEMBERS = 50
 # From version 3 on, a file has a key with this prefix, which names the first release that reads it.
 _NEEDS_PREFIX = "needs-larkspur-"
 _KEYS_OF_VERSION_3 = (f"{_NEEDS_PREFIX}0.3", "schemes", "ledger_successions")
@@ -64,16 +65,22 @@ class Member:
     name: str
     url: str
     identity_key: bytes
-    certifying_key: G2Point = field(repr=False)
+    certifying_key: G2Point | bytes = field(repr=False)
+    """A point for BLS, and bytes for ML-DSA-65."""
 
     def __reduce__(self) -> tuple[Any, ...]:
         """For other processes. The curve library's points cannot be pickled."""
-        key = bytes(self.certifying_key.to_compressed_bytes())
-        return _unpickle_member, (self.name, self.url, self.identity_key, key)
+        return _unpickle_member, (self.name, self.url, self.identity_key, _encoded_key(self))
 
 
-def _unpickle_member(name: str, url: str, identity_key: bytes, certifying_key: bytes) -> Member:
-    return Member(name, url, identity_key, G2Point.from_compressed_bytes(certifying_key))
+def _encoded_key(member: Member) -> bytes:
+    key = member.certifying_key
+    return key if isinstance(key, bytes) else bytes(key.to_compressed_bytes())
+
+
+def _unpickle_member(name: str, url: str, identity_key: bytes, key: bytes) -> Member:
+    is_bls = len(key) != ML_DSA_KEY_BYTES
+    return Member(name, url, identity_key, G2Point.from_compressed_bytes(key) if is_bls else key)
 
 
 @dataclass(frozen=True)
@@ -144,7 +151,13 @@ class Committee:
         schemes, successions = self._schemes(), self.ledger_successions
         why = "no ml-dsa-65 with the Ethereum contract, which verifies only BLS and Ed25519"
         _require(not self.contract or "ml-dsa-65" not in schemes, why)
-        _require(schemes[:2] == ("bls", "ed25519"), "members' keys in bls and ed25519")
+        _require(schemes.identity == "ed25519", "identity keys in ed25519")
+        found = {
+            "ml-dsa-65" if isinstance(m.certifying_key, bytes) else "bls" for m in self.members
+        }
+        _require(found == {schemes.certifying}, f"certifying keys in {schemes.certifying}")
+        fits = schemes.certifying == "bls" or len(self.members) <= MAX_ML_DSA_MEMBERS
+        _require(fits, "at most 50 members with ml-dsa-65 certificates")
         ledger = "contract" if self.ledger_key is None else LEDGER_SCHEMES[len(self.ledger_key)]
         _require(schemes.ledger == ledger, f"a ledger with the scheme {schemes.ledger}")
         is_named = not successions or successions[-1].key == self.ledger_key
@@ -172,7 +185,7 @@ class Committee:
         parts = [self.network, self.epoch.to_bytes(8)]
         parts += [parameter.to_bytes(4) for parameter in astuple(self.parameters)]
         identities = [_identity(member) for member in self.members]
-        keys = [member.certifying_key.to_compressed_bytes() for member in self.members]
+        keys = [_encoded_key(member) for member in self.members]
         if self.protocol is None:
             entries = [identity + key for identity, key in zip(identities, keys, strict=True)]
             return tagged_hash(b"committee", b"".join([*parts, self._ledger_id(), *entries]))
@@ -212,8 +225,10 @@ class Committee:
 
     def successor(self, file: bytes) -> Self:
         """Checks the next epoch's file, and that it may take over from this committee."""
-        _require(len(file) <= _MAX_SUCCESSOR_BYTES, "a successor's file of at most 96,000 bytes")
+        _require(len(file) <= _MAX_SUCCESSOR_BYTES, "a successor's file of at most 294,000 bytes")
         new = self.parse(file)
+        fits = new._schemes().certifying != "bls" or len(file) <= MAX_BLS_SUCCESSOR_BYTES
+        _require(fits, "a successor's file of at most 96,000 bytes, with BLS keys")
         _require(new.protocol is not None, "a successor that names its protocol")
         _require(self.schemes is None or new.schemes is not None, "no earlier version")
         _require(all(map(may_become, self._schemes(), new._schemes())), "no earlier scheme")
@@ -296,16 +311,22 @@ def _check_bounds(parameters: Parameters) -> None:
     _require(holds, "parameters within their bounds")
 
 
-def _entry(value: Any) -> tuple[str, str, bytes, bytes, bytes]:
-    name, identity_key, certifying_key, possession, peer_address, url = _fields(
-        value, "name identity_key certifying_key possession peer_address url"
+def _entry(value: Any) -> tuple[str, str, bytes, bytes, bytes | None]:
+    """Only a BLS key has a proof of possession."""
+    is_bls = not isinstance(value, dict) or "possession" in value
+    name, identity_key, key, peer_address, url, *possession = _fields(
+        value, "name identity_key certifying_key peer_address url" + " possession" * is_bls
     )
     _string(peer_address)
-    keys = (_hex(identity_key, 32), _hex(certifying_key, 96), _hex(possession, 48))
-    return (_string(name), _string(url), *keys)
+    keys = (_hex(identity_key, 32), _hex(key, 96 if is_bls else ML_DSA_KEY_BYTES))
+    return (_string(name), _string(url), *keys, _hex(possession[0], 48) if is_bls else None)
 
 
-def _member(name: str, url: str, identity_key: bytes, encoded: bytes, possession: bytes) -> Member:
+def _member(
+    name: str, url: str, identity_key: bytes, encoded: bytes, possession: bytes | None
+) -> Member:
+    if possession is None:
+        return Member(name, url, identity_key, encoded)
     key = bls_point(G2Point, encoded)
     if key is None or not bls(key, POP, encoded, possession):
         raise Invalid("bad_committee", f"{name!r} has not proved possession of its key")

@@ -6,6 +6,8 @@ from hashlib import sha256
 from typing import NamedTuple, Self, TypeVar
 
 import ed25519_zebra
+from cryptography.exceptions import InvalidSignature
+from cryptography.hazmat.primitives.asymmetric.mldsa import MLDSA65PublicKey
 from py_arkworks_bls12381 import GT, G1Point, G2Point
 
 from ._encoding import ZERO, Path, Reader, encode_path
@@ -15,6 +17,8 @@ Point = TypeVar("Point", G1Point, G2Point)
 
 SIG = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_"
 POP = b"BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_"
+
+ML_DSA_KEY_BYTES, ML_DSA_SIGNATURE_BYTES = 1_952, 3_309
 
 _TAG_VERSIONS = {b"committee": 2, b"header": 2, b"round": 2, b"signatures": 2}
 
@@ -37,6 +41,14 @@ def require_ed25519(key: bytes, message: bytes, signature: bytes, whose: str) ->
     """Follows ZIP-215. OpenSSL and libsodium would reject signatures that members accept."""
     if not ed25519_zebra.ed_verify(signature, message, key):
         raise Invalid("bad_signature", f"the {whose}'s signature is wrong")
+
+
+def ml_dsa(key: bytes, message: bytes, signature: bytes) -> bool:
+    try:
+        MLDSA65PublicKey.from_public_bytes(key).verify(signature, message)
+    except InvalidSignature:
+        return False
+    return True
 
 
 def bls_point(group: type[Point], encoded: bytes) -> Point | None:

@@ -6,21 +6,18 @@ from itertools import dropwhile
 from typing import NamedTuple, Self
 
 import ed25519_zebra
-from cryptography.exceptions import InvalidSignature
-from cryptography.hazmat.primitives.asymmetric.mldsa import MLDSA65PublicKey
 
-from ._crypto import tagged, tagged_hash
+from ._crypto import ML_DSA_KEY_BYTES, ML_DSA_SIGNATURE_BYTES, ml_dsa, tagged, tagged_hash
 from ._encoding import Reader
 from ._errors import require
 
 SCHEME_CODES = {"contract": 0, "ed25519": 1, "bls": 2, "ml-dsa-65": 3}
-LEDGER_SCHEMES = {32: "ed25519", 1_952: "ml-dsa-65"}
+LEDGER_SCHEMES = {32: "ed25519", ML_DSA_KEY_BYTES: "ml-dsa-65"}
 """By the length of the key."""
 
 _KEY_BYTES = {SCHEME_CODES[scheme]: length for length, scheme in LEDGER_SCHEMES.items()}
 _LONG_MARK = b"\xff" * 64
 _MAX_CARRIED_BYTES = 16 << 10
-_MAX_SIGNATURE_BYTES = 3_309
 
 
 def may_become(old: str, new: str) -> bool:
@@ -32,11 +29,7 @@ def _holds(key: bytes, message: bytes, signature: bytes) -> bool:
     """The key alone decides the scheme, so a signature of another never verifies."""
     if LEDGER_SCHEMES[len(key)] == "ed25519":
         return len(signature) == 64 and bool(ed25519_zebra.ed_verify(signature, message, key))
-    try:
-        MLDSA65PublicKey.from_public_bytes(key).verify(signature, message)
-    except InvalidSignature:
-        return False
-    return True
+    return ml_dsa(key, message, signature)
 
 
 def _named(key: bytes) -> bytes:
@@ -120,7 +113,7 @@ class LedgerSignature(NamedTuple):
         if (short := reader.take(64)) != _LONG_MARK:
             return cls(short)
         carried, signature = reader.take(reader.u32()), reader.take(reader.u32())
-        fits = len(carried) <= _MAX_CARRIED_BYTES and len(signature) <= _MAX_SIGNATURE_BYTES
+        fits = len(carried) <= _MAX_CARRIED_BYTES and len(signature) <= ML_DSA_SIGNATURE_BYTES
         require(fits, "malformed", "the ledger's signature is too long")
         each, successions = Reader(carried), []
         while each.left():

@@ -8,6 +8,7 @@ from typing import TypeVar
 from ._arguments import expect
 from ._chain import Batch, CertifiedHeader, ConfirmedHeader, Preconfirmation
 from ._committee import Committee
+from ._crypto import ML_DSA_SIGNATURE_BYTES
 from ._encoding import Position, Reader, decode
 from ._epochs import Committees
 from ._errors import Invalid, require
@@ -17,6 +18,9 @@ from ._ledger import AbsenceProof, FinalRound, ForcedProof, ForcedReceipt, Inbox
 from ._transaction import Transaction
 
 Signed = TypeVar("Signed", Transaction, ForcedReceipt, AbsenceProof)
+
+# One of ML-DSA-65 takes 140 kB of memory with 31 members.
+_CACHED_LONG_CERTIFICATES = 256
 
 
 @dataclass(frozen=True, slots=True)
@@ -73,7 +77,11 @@ class Verifier:
         self.committees = committees
         """What it trusts. Have that `learn` closing proofs, and this verifies later epochs too."""
         # By all the bytes, so nothing can ride on a good header. Failures are not remembered.
-        self._certified = lru_cache(cached_certificates)(verify)
+        self._short = lru_cache(cached_certificates)(verify)
+        self._long = lru_cache(min(cached_certificates, _CACHED_LONG_CERTIFICATES))(verify)
+
+    def _certified(self, data: bytes) -> ConfirmedHeader:
+        return (self._short if len(data) < ML_DSA_SIGNATURE_BYTES else self._long)(data)
 
     @property
     def committee(self) -> Committee:

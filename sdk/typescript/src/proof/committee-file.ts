@@ -3,6 +3,7 @@
 import { hexToBytes } from "@noble/hashes/utils.js";
 
 import { decode, type Hex } from "./codec.js";
+import { ML_DSA_KEY_BYTES } from "./crypto.js";
 import { ensure, ProofError } from "./error.js";
 import { MAX_U32, MAX_U64 } from "./position.js";
 import {
@@ -17,6 +18,7 @@ export interface Member {
   readonly name: string;
   readonly identityKey: Hex;
   readonly certifyingKey: Hex;
+  /** Empty for a key of ML-DSA-65, which needs no such proof. */
   readonly possession: Hex;
   readonly peerAddress: string;
   readonly url: string;
@@ -132,8 +134,12 @@ export function parseCommitteeFile(source: string): CommitteeFile {
       object(member, (field) => ({
         name: text(field("name")),
         identityKey: hex(field("identity_key"), 32),
-        certifyingKey: hex(field("certifying_key"), 96),
-        possession: hex(field("possession"), 48),
+        ...(Object.hasOwn(Object(member), "possession")
+          ? {
+              certifyingKey: hex(field("certifying_key"), 96),
+              possession: hex(field("possession"), 48),
+            }
+          : { certifyingKey: hex(field("certifying_key"), ML_DSA_KEY_BYTES), possession: "" }),
         peerAddress: text(field("peer_address")),
         url: text(field("url")),
       })),

@@ -2,7 +2,7 @@
 
 import { bytesToHex, concatBytes, hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 
-import { blsHolds, type BlsKey, blsKey, blsSum } from "#primitives";
+import { blsHolds, type BlsKey, blsKey, blsSum, fromHex, sha256, toHex } from "#primitives";
 
 import { type Hex, u32, u64 } from "./codec.js";
 import {
@@ -12,7 +12,7 @@ import {
   parseCommitteeFile,
   type Schemes,
 } from "./committee-file.js";
-import { hash, POP, SIG } from "./crypto.js";
+import { hash, ML_DSA_SIGNATURE_BYTES, mlDsaHolds, POP, SIG, tagged } from "./crypto.js";
 import { ensure, ProofError } from "./error.js";
 import {
   checkLedgerSignature,
@@ -29,7 +29,8 @@ import {
 
 /** Half a minute of batches at the default pace. Beyond it the oldest is forgotten. */
 const REMEMBERED_CERTIFICATES = 1024;
-const MAX_SUCCESSOR_BYTES = 96_000;
+export const [MAX_BLS_SUCCESSOR_BYTES, MAX_ML_DSA_MEMBERS] = [96_000, 50];
+const MAX_SUCCESSOR_BYTES = 294_000;
 const KINDS_OF_KEY = ["certifying", "identity", "ledger"] as const;
 
 export const NEEDS_CHAIN =
@@ -52,6 +53,7 @@ export class Committee implements CommitteeFile {
   readonly quorum: number;
   /** What people compare, to know that they hold the same committee. */
   readonly fingerprint: Hex;
+  /** None if the members certify with ML-DSA-65. */
   readonly #keys: BlsKey[];
   readonly #goodCertificates = new Set<string>();
   /** Oldest first. Only a committee that was learnt from closing proofs has any. */
@@ -71,14 +73,14 @@ export class Committee implements CommitteeFile {
       const fits = file.protocol !== undefined && file.parameters.maxPayloadBytes <= 65_536;
       ensure(fits, "bad_committee", "a contract needs version 2, and payloads of at most 64 KiB");
     }
-    return new Committee(file, possessedKeys(file.members));
+    return new Committee(file, hasBls(file) ? possessedKeys(file.members) : []);
   }
 
   /** @internal A worker thread's copy of a committee that its parent has checked. */
   static ofChecked(file: CommitteeFile): Committee {
     return new Committee(
       file,
-      file.members.map((member) => blsKey(member.certifyingKey)!),
+      hasBls(file) ? file.members.map((member) => blsKey(member.certifyingKey)!) : [],
     );
   }
 
@@ -107,6 +109,8 @@ export class Committee implements CommitteeFile {
   successor(file: Uint8Array, closing: Required<Omit<Dated, "expiryMs">>): Committee {
     ensure(file.length <= MAX_SUCCESSOR_BYTES, "bad_committee", "the successor's file is too long");
     const next = Committee.parse(file);
+    const fits = !hasBls(next) || file.length <= MAX_BLS_SUCCESSOR_BYTES;
+    ensure(fits, "bad_committee", "the successor's file is too long");
     ensure(next.protocol !== undefined, "bad_committee", "a successor must name its protocol");
     const continues =
       next.network === this.network && this.#handsLedgerTo(next) && next.epoch === this.epoch + 1n;
@@ -168,18 +172,14 @@ export class Committee implements CommitteeFile {
 
   /** @internal Section 6, steps 3 to 5. `signers` has no repeats, as it comes from a bitmap. */
   checkCertificate(digest: Hex, signers: readonly number[], signature: Hex): void {
-    const certificate = `${digest} ${signers} ${signature}`;
+    const certificate = `${digest} ${signers} ${shortened(signature)}`;
     if (this.#goodCertificates.has(certificate)) return;
 
     const tooFew = `${signers.length} members signed, and a quorum is ${this.quorum}`;
     ensure(signers.length >= this.quorum, "too_few_signers", tooFew);
-    const keys = signers.map((member) => this.#keys[member]);
-    ensure(
-      keys.every((key) => key !== undefined),
-      "bad_signature",
-      "a signer is not a member",
-    );
-    const holds = blsHolds(SIG, [{ key: blsSum(keys), message: digest, signature }]);
+    const areMembers = signers.every((member) => member < this.members.length);
+    ensure(areMembers, "bad_signature", "a signer is not a member");
+    const holds = this.#signed(digest, signers, signature);
     ensure(holds, "bad_signature", "the committee's signature does not verify");
 
     this.#goodCertificates.add(certificate);
@@ -188,6 +188,33 @@ export class Committee implements CommitteeFile {
       this.#goodCertificates.delete(oldest!);
     }
   }
+
+  /** The keys alone decide the scheme. A signature of the other has the wrong length. */
+  #signed(digest: Hex, signers: readonly number[], signature: Hex): boolean {
+    if (hasBls(this)) {
+      const key = blsSum(signers.map((member) => this.#keys[member]!));
+      return signature.length === 2 * 48 && blsHolds(SIG, [{ key, message: digest, signature }]);
+    }
+    const [message, shares] = [tagged("share", fromHex(digest)), fromHex(signature)];
+    const share = (at: number) =>
+      shares.subarray(at * ML_DSA_SIGNATURE_BYTES, (at + 1) * ML_DSA_SIGNATURE_BYTES);
+    return (
+      shares.length === signers.length * ML_DSA_SIGNATURE_BYTES &&
+      signers.every((member, at) =>
+        mlDsaHolds(this.members[member]!.certifyingKey, message, share(at)),
+      )
+    );
+  }
+}
+
+/** Whether its members certify with BLS, and not with ML-DSA-65. */
+export function hasBls(file: CommitteeFile): boolean {
+  return schemesOf(file).certifying === "bls";
+}
+
+/** As a key of a cache. Long signatures would fill it. */
+export function shortened(hex: Hex): Hex {
+  return hex.length > 2 * ML_DSA_SIGNATURE_BYTES ? `#${toHex(sha256(fromHex(hex)))}` : hex;
 }
 
 function schemesOf({ schemes, ledger }: CommitteeFile): Schemes {
@@ -200,8 +227,13 @@ function checkSchemes(file: CommitteeFile): void {
   const why =
     "ml-dsa-65 cannot be used with the Ethereum contract, which verifies only BLS and Ed25519";
   ensure(!contract || !Object.values(schemes).includes("ml-dsa-65"), "bad_committee", why);
-  const isUsual = schemes.certifying === "bls" && schemes.identity === "ed25519";
-  ensure(isUsual, "bad_committee", "in this release, members' keys must be in bls and ed25519");
+  ensure(schemes.identity === "ed25519", "bad_committee", "identity keys must be in ed25519");
+  const agree = file.members.every(
+    (it) => schemes.certifying === (it.possession ? "bls" : "ml-dsa-65"),
+  );
+  ensure(agree, "bad_committee", `a certifying key does not have the scheme ${schemes.certifying}`);
+  const isSmall = hasBls(file) || file.members.length <= MAX_ML_DSA_MEMBERS;
+  ensure(isSmall, "bad_committee", "with ml-dsa-65 certificates, it may have at most 50 members");
   const fits = schemes.ledger === (contract ? "contract" : schemeOf(key));
   ensure(fits, "bad_committee", `the ledger does not have the scheme ${schemes.ledger}`);
   const last = file.ledgerSuccessions.at(-1);

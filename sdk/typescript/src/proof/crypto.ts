@@ -1,6 +1,7 @@
 // Section 2: hashes and signatures.
 
 import { concatBytes, utf8ToBytes } from "@noble/hashes/utils.js";
+import { ml_dsa65 } from "@noble/post-quantum/ml-dsa.js";
 
 import { ed25519Verify, fromHex, sha256, toHex } from "#primitives";
 
@@ -18,6 +19,7 @@ type Kind =
   | "forced-signature"
   | "checkpoint"
   | "early"
+  | "share"
   | "timeout"
   | "member"
   | "round"
@@ -61,6 +63,14 @@ export function hash(kind: Kind, message: Uint8Array): Hex {
 
 export function ed25519Holds(key: Hex, message: Uint8Array, signature: Uint8Array): boolean {
   return ed25519Verify(fromHex(key), message, signature);
+}
+
+export const [ML_DSA_KEY_BYTES, ML_DSA_SIGNATURE_BYTES] = [1_952, 3_309];
+
+export function mlDsaHolds(key: Hex, message: Uint8Array, signature: Uint8Array): boolean {
+  return (
+    signature.length === ML_DSA_SIGNATURE_BYTES && ml_dsa65.verify(signature, message, fromHex(key))
+  );
 }
 
 export const SIG = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";

@@ -3,8 +3,8 @@
 import { fromHex } from "#primitives";
 
 import { type Hex, type Reader, ZERO } from "./codec.js";
-import type { Committee } from "./committee.js";
-import { hash } from "./crypto.js";
+import { type Committee, MAX_BLS_SUCCESSOR_BYTES, MAX_ML_DSA_MEMBERS } from "./committee.js";
+import { hash, ML_DSA_SIGNATURE_BYTES } from "./crypto.js";
 import { ensure, ProofError } from "./error.js";
 import { withJson } from "./json.js";
 import { headerLeaf, type Path, proves } from "./merkle.js";
@@ -13,6 +13,8 @@ import { MAX_U64, Position } from "./position.js";
 /** No batch has more slots: that many empty transactions fill the 16 MiB of its encoding. */
 const MAX_SLOTS = 133_152n;
 const [MAX_CHECKPOINT_BYTES, MAX_CLOSING_CHECKPOINT_BYTES] = [32 << 10, 128 << 10];
+/** For a closing header's checkpoint that ends with a file that is too long to have BLS keys. */
+const MAX_LONG_CHECKPOINT_BYTES = 320 << 10;
 
 /** What the members sign for one batch. */
 export interface Header {
@@ -54,6 +56,7 @@ export interface ConfirmedHeader {
   readonly voucher: { readonly later: Header; readonly path: Path } | undefined;
   /** Members' numbers, rising. */
   readonly signers: readonly number[];
+  /** The sum of their BLS signatures, or each one's signature of ML-DSA-65. */
   readonly signature: Hex;
   readonly bytes: Uint8Array;
 }
@@ -68,6 +71,8 @@ export const MAX_LOOKBACK = 256n;
 
 /** The byte after a header, which is 0 for a final certificate with no voucher. */
 const [VOUCHED, EARLY] = [1, 2];
+/** Added to that byte if the certificate is of ML-DSA-65. */
+const ML_DSA = 0x30;
 
 export function readHeader(reader: Reader): Header {
   const start = reader.at;
@@ -107,14 +112,20 @@ export function asFinal(confirmed: ConfirmedHeader): CertifiedHeader {
 
 export function readConfirmedHeader(reader: Reader): ConfirmedHeader {
   const start = reader.at;
-  const [header, kind] = [readHeader(reader), reader.u8()];
+  const [header, found] = [readHeader(reader), reader.u8()];
+  const isMlDsa = found >= ML_DSA;
+  const kind = isMlDsa ? found - ML_DSA : found;
   ensure(kind <= EARLY, "version", "the kind of certificate is not known");
+  const voucher = kind === VOUCHED ? { later: readHeader(reader), path: reader.path() } : undefined;
+  const signers = setBits(reader.u128());
+  const fits = !isMlDsa || signers.length <= MAX_ML_DSA_MEMBERS;
+  ensure(fits, "malformed", "a certificate of ml-dsa-65 has at most 50 signers");
   return {
     header,
     kind: kind === EARLY ? "early" : "final",
-    voucher: kind === VOUCHED ? { later: readHeader(reader), path: reader.path() } : undefined,
-    signers: setBits(reader.u128()),
-    signature: reader.hex(48),
+    voucher,
+    signers,
+    signature: reader.hex(isMlDsa ? signers.length * ML_DSA_SIGNATURE_BYTES : 48),
     bytes: reader.since(start),
   };
 }
@@ -152,7 +163,10 @@ function epochOfChild(header: Ancestor): Pick<Header, "epoch" | "openedBy"> {
 }
 
 export function checkCheckpointSize(header: Header, checkpoint: Uint8Array): void {
-  const limit = closesEpoch(header) ? MAX_CLOSING_CHECKPOINT_BYTES : MAX_CHECKPOINT_BYTES;
+  const fileBytes = checkpoint.subarray(-4).reduce((sum, byte) => 256 * sum + byte, 0);
+  const closingLimit =
+    fileBytes > MAX_BLS_SUCCESSOR_BYTES ? MAX_LONG_CHECKPOINT_BYTES : MAX_CLOSING_CHECKPOINT_BYTES;
+  const limit = closesEpoch(header) ? closingLimit : MAX_CHECKPOINT_BYTES;
   ensure(checkpoint.length <= limit, "malformed", "the checkpoint is too long");
 }
 

@@ -1,20 +1,24 @@
 // docs/spec/keys.md: the ledger's keys, and how each appoints the next.
 
 import { concatBytes, hexToBytes } from "@noble/hashes/utils.js";
-import { ml_dsa65 } from "@noble/post-quantum/ml-dsa.js";
 
 import { fromHex } from "#primitives";
 
 import { decode, type Hex, type Reader, u32 } from "./codec.js";
-import { ed25519Holds, hash, tagged } from "./crypto.js";
+import {
+  ed25519Holds,
+  hash,
+  ML_DSA_KEY_BYTES,
+  ML_DSA_SIGNATURE_BYTES,
+  mlDsaHolds,
+  tagged,
+} from "./crypto.js";
 import { ensure } from "./error.js";
 
 /** A scheme's place here is its code. */
 export const SCHEMES = ["contract", "ed25519", "bls", "ml-dsa-65"] as const;
 export type Scheme = (typeof SCHEMES)[number];
 
-const ML_DSA_KEY_BYTES = 1_952;
-const ML_DSA_SIGNATURE_BYTES = 3_309;
 export const LEDGER_KEY_BYTES: Partial<Record<Scheme, number>> = {
   ed25519: 32,
   "ml-dsa-65": ML_DSA_KEY_BYTES,
@@ -66,8 +70,7 @@ export function mayBecome(old: Scheme, next: Scheme): boolean {
 function holds(key: Hex, message: Uint8Array, signature: Uint8Array): boolean {
   return schemeOf(key) === "ed25519"
     ? signature.length === SHORT_BYTES && ed25519Holds(key, message, signature)
-    : signature.length === ML_DSA_SIGNATURE_BYTES &&
-        ml_dsa65.verify(signature, message, fromHex(key));
+    : mlDsaHolds(key, message, signature);
 }
 
 function named(key: Hex): Uint8Array {

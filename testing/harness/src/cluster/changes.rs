@@ -17,7 +17,7 @@ use futures::future::join_all;
 use larkspur_api::v1::StatusRequest;
 use larkspur_member::{Config, KeyRing, Keys, Standby, operator, protocol};
 use larkspur_proof::{
-    Committee, CommitteeFile, Committees, MemberEntry, MemberId, MemberSet, Plan,
+    Committee, CommitteeFile, Committees, MemberEntry, MemberId, MemberSet, Plan, Scheme,
 };
 use rustix::process::Signal;
 use sha2::{Digest, Sha256};
@@ -96,12 +96,16 @@ impl Cluster {
             protocol: Some(protocol()),
             ..current.file().clone()
         };
-        let mut operators = Vec::new();
+        let is_for_all = action == Action::ChangeScheme;
+        if is_for_all {
+            file.set_certifying_scheme(Scheme::MlDsa65, protocol());
+        }
+        let (mut operators, scheme) = (Vec::new(), file.schemes().certifying);
         for (id, entry) in current.ids().zip(&mut file.members) {
             let config = Config::load(&self.layout.config(id)).map_err(failed)?;
             let ip = ip_of(&entry.peer_address).await?;
-            if targets.contains(id) && action == Action::Rotate {
-                let keys = next_keys(&config, file.epoch)?;
+            if is_for_all || (targets.contains(id) && action == Action::Rotate) {
+                let keys = next_keys(&config, file.epoch, scheme)?;
                 *entry = keys.entry(&entry.name, &entry.peer_address, &entry.url);
             } else if targets.contains(id) {
                 let config = self.start_joiner(id, file.epoch, &config, entry)?;
@@ -130,8 +134,8 @@ impl Cluster {
         entry: &mut MemberEntry,
     ) -> Result<Config, Error> {
         let Spare { name, endpoints, .. } = self.take_spare(id, epoch, old, entry)?;
-        let (keys, own) =
-            (derive_keys(&Keys::load(&old.key).map_err(failed)?, epoch), endpoints.config());
+        let keys = derive_keys(&Keys::load(&old.key).map_err(failed)?, epoch);
+        let (keys, own) = (keys.in_scheme(entry.certifying_key.scheme()), endpoints.config());
         let [peer, api] = [endpoints.peer_port, endpoints.api_port]
             .map(|port| format!("{}:{port}", endpoints.host));
         *entry = keys.entry(&name, peer, format!("http://{api}"));
@@ -260,13 +264,13 @@ fn derive_keys(old: &Keys, epoch: u64) -> Keys {
 }
 
 /// Retires the keys of any earlier rotation, and makes the next ones.
-fn next_keys(config: &Config, epoch: u64) -> Result<Keys, Error> {
+fn next_keys(config: &Config, epoch: u64, scheme: Scheme) -> Result<Keys, Error> {
     let path = KeyRing::next_file(config);
     if path.exists() {
         fs::rename(&path, &config.key).doing_to("rename", &path)?;
     }
     let old = Keys::load(&config.key).map_err(failed)?;
-    let keys = derive_keys(&old, epoch).replacing(&old);
+    let keys = derive_keys(&old, epoch).in_scheme(scheme).replacing(&old);
     keys.save(&path).map_err(failed)?;
     Ok(keys)
 }

@@ -73,7 +73,9 @@ impl Cluster {
                 self.cut(action, members)?
             }
             Action::External(_) | Action::ExternalEnd => {}
-            Action::Replace | Action::Rotate => self.begin_change(action, members).await?,
+            Action::Replace | Action::Rotate | Action::ChangeScheme => {
+                self.begin_change(action, members).await?
+            }
             _ if nodes.is_empty() => {}
             Action::Kill => self.kill(&nodes).await,
             Action::PowerLoss => {

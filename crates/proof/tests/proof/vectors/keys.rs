@@ -615,6 +615,7 @@ fn generate() -> Value {
         all[kind] =
             cases.iter().map(|(name, it)| it.to_json(kind, name, &verifiers[*name])).collect();
     }
+    super::schemes::add_to(&mut all);
     all
 }
 

@@ -11,6 +11,7 @@ mod ledger;
 mod on_chain;
 mod outcome;
 mod parts;
+mod schemes;
 mod transactions;
 
 use std::{collections::BTreeMap, env, fs};
