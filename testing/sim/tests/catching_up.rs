@@ -1,7 +1,9 @@
 //! Members that fetch batches, from sources that are unwilling or know less than they did.
 
 use larkspur_proof::{MemberId, MemberSet};
-use larkspur_sim::{Attack, Fault, Kind, LastWrite, Options, Outcome, Path, Scenario, run};
+use larkspur_sim::{
+    Attack, Experiment, Fault, Kind, LastWrite, Options, Outcome, Path, Scenario, run,
+};
 
 fn play(scenario: &Scenario) -> Outcome {
     let outcome = run(scenario, Options::default());
@@ -133,4 +135,25 @@ fn a_member_that_every_certificate_needs_keeps_the_blocks_that_it_has_fetched() 
     let confirmed = play(&scenario).answers.into_iter().filter_map(|answer| answer.confirmed_ms);
     let back_ms = confirmed.filter(|&at_ms| at_ms > 24_000).min();
     assert!(back_ms.is_some_and(|at_ms| at_ms < 25_400), "{back_ms:?}");
+}
+
+/// They once said so while they were 48 batches behind, and were sent no bundles. Lanes then waited for
+/// their checks, and their own clients for their logs: up to 500 ms in these runs.
+#[test]
+fn members_that_return_say_that_they_work_only_once_they_follow_the_blocks_again() {
+    for seed in [3, 5] {
+        let scenario = Experiment::of(&format!(
+            "--members 13 --scale 80 --rate 120 --job-us 0 --signature-us 3 --mbit 1200 \
+             --outage killed --row 0 --ms 7000 --seed {seed}"
+        ))
+        .scenario();
+        let outage = scenario.faults.last().unwrap();
+        let Outcome { answers, .. } = play(&scenario);
+        let later = answers.iter().filter(|it| it.sent_ms > outage.at_ms + outage.for_ms);
+        let waits_ms = later.clone().map(|it| {
+            it.confirmed_early_ms.or(it.confirmed_ms).expect("it was refused") - it.sent_ms
+        });
+        assert!(waits_ms.max().unwrap() < 300, "with seed {seed}");
+        assert_eq!(MemberSet::from_iter(later.map(|it| MemberId(it.host as u8))).len(), 13);
+    }
 }

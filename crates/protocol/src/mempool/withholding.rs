@@ -14,7 +14,7 @@ use crate::{
     Recipient,
     clock::Repeat,
     context::Context,
-    lag::{batches_made_in, distance_batches, is_behind_by, is_caught_up},
+    lag::{batches_made_in, distance_batches, is_behind_by, is_caught_up, lacks_voted_blocks},
     message::NonVoting,
 };
 
@@ -43,11 +43,13 @@ pub struct Withholding {
     outrun_ms: u64,
     /// When bundles could first come again: a round trip after it last asked for them.
     resumed_ms: Option<u64>,
+    has_gap: bool,
 }
 
 impl Withholding {
     pub fn new(size: usize) -> Self {
-        Self { peers: vec![Peer::default(); size], repeats: None, outrun_ms: 0, resumed_ms: None }
+        let peers = vec![Peer::default(); size];
+        Self { peers, repeats: None, outrun_ms: 0, resumed_ms: None, has_gap: false }
     }
 
     /// Says that this member is behind, from when it lacks many batches until it has caught up.
@@ -69,6 +71,14 @@ impl Withholding {
         } else if self.repeats.as_mut().is_some_and(|it| it.due(&cx.clock, cx.tuning.timeout_ms)) {
             cx.outbox.send(Recipient::All, NonVoting::Behind(true));
         }
+        self.has_gap = self.relies_on_batches(cx)
+            || (self.has_gap && self.is_rejoining(cx) && lacks_voted_blocks(safety));
+    }
+
+    /// Whether it relies on batches, or has not had every block up to its highest QC since. It could then
+    /// neither check a lane nor answer a client in time, so it does not yet say that it works.
+    pub fn has_gap(&self) -> bool {
+        self.has_gap
     }
 
     /// Whether all that it hears now left its peers while they withheld their bundles.
