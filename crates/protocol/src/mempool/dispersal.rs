@@ -132,20 +132,25 @@ impl Mempool {
 
     /// Fewer copies: moves the lane's duties (H3), and sends the payloads of its uncommitted bundles to
     /// those who need them now. Call it before new bundles are sent, as they must not overtake those.
-    pub fn review_holders(&mut self, cx: &mut Context, safety: &Safety, deadline_ms: u64) {
+    pub fn review_holders(
+        &mut self,
+        cx: &mut Context,
+        safety: &Safety,
+        (agreed_ms, deadline_ms): (u64, u64),
+    ) {
         if !cx.committee.has_fewer_copies() {
             return;
         }
         let now_ms = cx.clock.now_ms;
         self.holders.on_failed(self.claims.take_lapsed(now_ms.saturating_sub(deadline_ms)), now_ms);
-        let needs_all = now_ms < self.dispersal.all_hold_until_ms;
         // An acknowledgement is not timed if its bundle is sequenced first, which took at least that long.
         let own = &self.pool.lanes[cx.me.index()].availability;
         let queue_ms = |peer| {
             let least_trip_ms = own.has_missed_last(peer).then_some(self.sequencing_ms);
             self.queueing.of_member_ms(peer, least_trip_ms, now_ms)
         };
-        self.holders.appoint(cx, needs_all, queue_ms);
+        self.holders.note_queues(queue_ms, now_ms);
+        self.holders.appoint(cx, now_ms < self.dispersal.all_hold_until_ms);
 
         let (takers, left_out) = (self.holders.manifest_takers(cx.me), self.withholding.withheld());
         let committed = safety.committed_state().cursors[cx.me.index()];
@@ -153,33 +158,42 @@ impl Mempool {
         let is_partly =
             |it: &&Arc<Bundle>| self.dispersal.whole_since_ms(it.name().cursor).is_none();
         let bundles = Vec::from_iter(uncommitted.filter(is_partly).cloned());
+        let age_ms = agreed_ms.saturating_sub(safety.committed_state().log_time_ms);
+        let (proposed_ms, wait_ms) =
+            (now_ms.saturating_sub(age_ms), OVERDUE_DEADLINES * deadline_ms);
         for bundle in bundles {
-            let is_overdue =
-                self.review_overdue(cx, bundle.name(), OVERDUE_DEADLINES * deadline_ms);
+            let is_overdue = self.review_overdue(cx, bundle.name(), wait_ms, proposed_ms);
             let takers = if is_overdue { MemberSet::default() } else { takers };
             self.dispersal.complete(cx, &bundle, takers, left_out);
         }
     }
 
-    /// Overdue bundles (H5): whether one of this member's must go whole to all. If the committee could
-    /// have ordered it, its holders are at fault, and the next bundles must not meet the same fate.
-    fn review_overdue(&mut self, cx: &Context, name: &BundleRef, wait_ms: u64) -> bool {
+    /// Overdue bundles (H5): whether one of this member's must go whole to all. The last committed block
+    /// was proposed at `proposed_ms`.
+    fn review_overdue(
+        &mut self,
+        cx: &Context,
+        name: &BundleRef,
+        wait_ms: u64,
+        proposed_ms: u64,
+    ) -> bool {
         let (own, now_ms) = (&self.pool[cx.me], cx.clock.now_ms);
-        let Some(tally) = own.availability.tally(name).filter(|it| it.due_ms.is_none()) else {
-            return false;
-        };
-        if !own.arrived_ms(name).is_some_and(|sent_ms| cx.clock.passed(sent_ms, wait_ms)) {
-            return false;
-        }
-        let working = tally.acknowledged.iter().filter(|&it| cx.is_working(it));
-        if working.count() >= cx.committee.quorum() {
-            match tally.acknowledged_ms {
-                // A quorum has stood for long enough to be reported, so the others do not see it.
-                Some(since_ms) if since_ms + wait_ms / 2 <= now_ms => {
-                    self.dispersal.all_hold_until_ms = now_ms + ALL_HOLD_MS;
-                }
-                _ => self.holders.on_failed(self.holders.of(cx.me).difference(tally.whole), now_ms),
+        let tally = own.availability.tally(name).filter(|it| it.due_ms.is_none());
+        let sent_ms = own.arrived_ms(name).filter(|&sent_ms| cx.clock.passed(sent_ms, wait_ms));
+        let Some((tally, sent_ms)) = tally.zip(sent_ms) else { return false };
+        // Holders are blamed only if the log has gone on without the bundle, which its age does not show:
+        // this member may have been paused or cut off, and have yet to hear that it is committed.
+        let is_passed_over = |since_ms: u64| since_ms + wait_ms / 2 <= proposed_ms;
+        match tally.acknowledged_ms {
+            Some(quorum_ms) if is_passed_over(quorum_ms) => {
+                self.dispersal.all_hold_until_ms = now_ms + ALL_HOLD_MS;
             }
+            None if is_passed_over(sent_ms)
+                && tally.acknowledged.len() >= cx.committee.quorum() =>
+            {
+                self.holders.on_failed(self.holders.of(cx.me).difference(tally.whole), now_ms);
+            }
+            _ => {}
         }
         true
     }

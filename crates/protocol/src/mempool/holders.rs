@@ -18,7 +18,9 @@ use crate::{Appointment, Recipient, clock::Repeat, context::Context, message::No
 const SPARE_HOLDERS: usize = 2;
 /// How long a member that was too slow, or failed as a holder, is chosen last.
 const PASSED_OVER_MS: u64 = 60_000;
-/// A holder is replaced by a member whose queue (L6) is this much shorter.
+/// Queues (L6) are averaged over about this time, so that a short stall moves nothing.
+const MEAN_MS: u64 = 400;
+/// A holder is replaced by a member whose mean queue is this much shorter.
 const SLOWER_MS: u64 = 20;
 /// The mean time between such moves. It is random, or all lanes would leave a member at once.
 const MOVE_MS: u64 = 1_000;
@@ -38,6 +40,7 @@ struct Member {
     failed_until_ms: u64,
     /// When it counts as working again. It is in the far future for as long as it does not work.
     returns_ms: u64,
+    mean_queue_us: u64,
 }
 
 pub struct Holders {
@@ -46,6 +49,7 @@ pub struct Holders {
     /// From this member on. It is empty when a site has changed.
     ring: Vec<MemberId>,
     next_move_ms: u64,
+    averaged_ms: u64,
     repeats: Repeat,
 }
 
@@ -56,6 +60,7 @@ impl Holders {
             everyone: committee.ids().collect(),
             ring: Vec::new(),
             next_move_ms: 0,
+            averaged_ms: 0,
             repeats: Repeat::default(),
         }
     }
@@ -111,16 +116,21 @@ impl Holders {
         }
     }
 
+    /// Takes a reading of each member's queue. None counts as longer than the mean's span.
+    pub fn note_queues(&mut self, queue_ms: impl Fn(MemberId) -> u64, now_ms: u64) {
+        let weight = (now_ms - std::mem::replace(&mut self.averaged_ms, now_ms)).min(MEAN_MS);
+        for (id, member) in (0..).map(MemberId).zip(&mut self.members).filter(|_| weight > 0) {
+            let queue_us = 1_000 * queue_ms(id).min(MEAN_MS);
+            member.mean_queue_us =
+                (member.mean_queue_us * (MEAN_MS - weight) + queue_us * weight) / MEAN_MS;
+        }
+    }
+
     /// Appoints the lane's holders, which are everyone if it `needs_all`, and announces any change.
-    pub fn appoint(
-        &mut self,
-        cx: &mut Context,
-        needs_all: bool,
-        queue_ms: impl Fn(MemberId) -> u64,
-    ) {
+    pub fn appoint(&mut self, cx: &mut Context, needs_all: bool) {
         let takes_manifests = cx.takes_manifests();
         let holders = match takes_manifests && !needs_all {
-            true => self.choose(cx, queue_ms),
+            true => self.choose(cx),
             false => Vec::new(),
         };
         let own = Appointment { holders, site: own_site(cx), takes_manifests };
@@ -131,13 +141,13 @@ impl Holders {
         }
     }
 
-    fn choose(&mut self, cx: &mut Context, queue_ms: impl Fn(MemberId) -> u64) -> Vec<MemberId> {
+    fn choose(&mut self, cx: &mut Context) -> Vec<MemberId> {
         let working = self.count_working(cx);
         let mut row = self.row(cx);
         let others = holder_count(&cx.committee, working).saturating_sub(1).min(row.len());
         if cx.clock.now_ms >= self.next_move_ms {
             self.next_move_ms = cx.clock.now_ms + MOVE_MS / 2 + cx.rng.next_u64() % MOVE_MS;
-            self.replace_slowest(row.split_at(others), queue_ms, cx.clock.now_ms);
+            self.replace_slowest(row.split_at(others), cx.clock.now_ms);
             row = self.row(cx);
         }
         [cx.me].into_iter().chain(row).take(1 + others).collect()
@@ -145,9 +155,9 @@ impl Holders {
 
     /// Notes who has stopped working or started again, and counts those that have worked for a while.
     fn count_working(&mut self, cx: &mut Context) -> usize {
-        let now_ms = cx.clock.now_ms;
+        let (responsive, now_ms) = (cx.responsive(), cx.clock.now_ms);
         for (id, member) in (0..).map(MemberId).zip(&mut self.members) {
-            if id != cx.me && (!cx.is_working(id) || cx.peers.frozen.contains(id)) {
+            if id != cx.me && !responsive.contains(id) {
                 member.returns_ms = u64::MAX;
             } else if member.returns_ms == u64::MAX {
                 member.returns_ms = now_ms + cx.rng.next_u64() % RETURN_MS;
@@ -177,17 +187,13 @@ impl Holders {
 
     /// Moving (H3): passes over the slowest holder, if one of the `rest` of the row is faster, and over
     /// all that come before that one.
-    fn replace_slowest(
-        &mut self,
-        (holders, rest): (&[MemberId], &[MemberId]),
-        queue_ms: impl Fn(MemberId) -> u64,
-        now_ms: u64,
-    ) {
+    fn replace_slowest(&mut self, (holders, rest): (&[MemberId], &[MemberId]), now_ms: u64) {
+        let queue_ms = |peer: MemberId| self.members[peer.index()].mean_queue_us / 1_000;
         let Some(slowest) = holders.iter().max_by_key(|&&it| queue_ms(it)) else { return };
         let is_faster = |&peer: &MemberId| {
             let Member { failed_until_ms, returns_ms, .. } = self.members[peer.index()];
             failed_until_ms.max(returns_ms) <= now_ms
-                && queue_ms(peer).saturating_add(SLOWER_MS) <= queue_ms(*slowest)
+                && queue_ms(peer) + SLOWER_MS <= queue_ms(*slowest)
         };
         if let Some(at) = rest.iter().position(is_faster) {
             for peer in rest[..at].iter().chain([slowest]) {

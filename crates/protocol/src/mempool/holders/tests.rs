@@ -28,11 +28,11 @@ fn peers(member: &Member) -> Vec<MemberId> {
     (1..SIZE as u8).map(|steps| MemberId((me + steps) % SIZE as u8)).collect()
 }
 
-/// Takes a step at this time, and returns who is sent bundles whole, and who manifests.
+/// Takes a step at this time, with a block just committed, and returns who is sent bundles whole, and who manifests.
 fn step(member: &mut Member, now_ms: u64) -> [Vec<MemberId>; 2] {
     member.set_time(now_ms);
     let Member { cx, safety, mempool, .. } = member;
-    mempool.review_holders(cx, safety, DEADLINE_MS);
+    mempool.review_holders(cx, safety, (safety.committed_state().log_time_ms, DEADLINE_MS));
     mempool.probe(cx, safety);
     let mut sent = [Vec::new(), Vec::new()];
     for action in member.cx.outbox.take() {
@@ -121,7 +121,9 @@ fn a_slow_holder_gives_way_to_a_faster_member_unless_that_has_failed() {
         let member = &mut member(1);
         let (peers, holders) = (peers(member), &mut Holders::new(&member.cx.committee));
         holders.on_failed(has_failed.then_some(peers[5]).into_iter().collect(), 0);
-        holders.appoint(&mut member.cx, false, |it| if it == peers[2] { queue_ms } else { 0 });
+        member.set_time(MEAN_MS);
+        holders.note_queues(|it| if it == peers[2] { queue_ms } else { 0 }, MEAN_MS);
+        holders.appoint(&mut member.cx, false);
         let left_out = if gives_way { peers[2] } else { peers[5] };
         assert!(holders.manifest_takers(member.cx.me).iter().eq([left_out]));
     }
@@ -207,6 +209,22 @@ fn a_quorum_that_only_its_own_member_sees_makes_a_bundle_due_once_all_have_been_
     assert_eq!((step(member, 800), due_since_ms(member)), ([vec![peers[5]], vec![]], Some(800)));
     step(member, 801);
     assert_eq!(member.mempool.appointed(name.lane), None, "everyone holds its next bundles");
+}
+
+#[test]
+fn a_member_that_wakes_from_a_pause_blames_no_holder() {
+    for whole in [2, 5] {
+        let (member, name) = &mut sender();
+        let peers = peers(member);
+        hear(member, *name, [&peers[..whole], &peers, &[]]);
+        for now_ms in [5_000, 5_001] {
+            member.set_time(now_ms);
+            let Member { cx, safety, mempool, .. } = member;
+            let agreed_ms = safety.committed_state().log_time_ms + now_ms;
+            mempool.review_holders(cx, safety, (agreed_ms, DEADLINE_MS));
+        }
+        assert_eq!(member.mempool.appointed(name.lane).unwrap()[1..], peers[..5]);
+    }
 }
 
 #[test]
