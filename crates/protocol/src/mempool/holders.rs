@@ -16,7 +16,8 @@ use crate::{Appointment, Recipient, clock::Repeat, context::Context, message::No
 /// A vote waits for the slowest of `COPIES` holders of every lane. With this many to spare, that is about
 /// as long as it takes to hear from a quorum.
 const SPARE_HOLDERS: usize = 2;
-/// How long a member that was too slow, or failed as a holder, is chosen last.
+/// A member that was too slow, or failed as a holder, is chosen last for once to twice this time. Each
+/// lane draws its own, or those that left a member together would all come back together.
 const PASSED_OVER_MS: u64 = 60_000;
 /// Queues (L6) are averaged over about this time, so that a short stall moves nothing.
 const MEAN_MS: u64 = 400;
@@ -48,17 +49,19 @@ pub struct Holders {
     everyone: MemberSet,
     /// From this member on. It is empty when a site has changed.
     ring: Vec<MemberId>,
+    passed_over_ms: u64,
     next_move_ms: u64,
     averaged_ms: u64,
     repeats: Repeat,
 }
 
 impl Holders {
-    pub fn new(committee: &Committee) -> Self {
+    pub fn new(committee: &Committee, random: u64) -> Self {
         Self {
             members: vec![Member::default(); committee.size()],
             everyone: committee.ids().collect(),
             ring: Vec::new(),
+            passed_over_ms: PASSED_OVER_MS + random % PASSED_OVER_MS,
             next_move_ms: 0,
             averaged_ms: 0,
             repeats: Repeat::default(),
@@ -112,7 +115,7 @@ impl Holders {
     /// These members were appointed, and have not done what a holder must.
     pub fn on_failed(&mut self, members: MemberSet, now_ms: u64) {
         for member in members.iter() {
-            self.members[member.index()].failed_until_ms = now_ms + PASSED_OVER_MS;
+            self.members[member.index()].failed_until_ms = now_ms + self.passed_over_ms;
         }
     }
 
@@ -197,7 +200,7 @@ impl Holders {
         };
         if let Some(at) = rest.iter().position(is_faster) {
             for peer in rest[..at].iter().chain([slowest]) {
-                self.members[peer.index()].slow_until_ms = now_ms + PASSED_OVER_MS;
+                self.members[peer.index()].slow_until_ms = now_ms + self.passed_over_ms;
             }
         }
     }

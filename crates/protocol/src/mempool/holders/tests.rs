@@ -119,7 +119,7 @@ fn a_slow_holder_gives_way_to_a_faster_member_unless_that_has_failed() {
         [(20, false, true), (19, false, false), (99, true, false)]
     {
         let member = &mut member(1);
-        let (peers, holders) = (peers(member), &mut Holders::new(&member.cx.committee));
+        let (peers, holders) = (peers(member), &mut Holders::new(&member.cx.committee, 0));
         holders.on_failed(has_failed.then_some(peers[5]).into_iter().collect(), 0);
         member.set_time(MEAN_MS);
         holders.note_queues(|it| if it == peers[2] { queue_ms } else { 0 }, MEAN_MS);
@@ -131,7 +131,7 @@ fn a_slow_holder_gives_way_to_a_faster_member_unless_that_has_failed() {
 
 #[test]
 fn a_list_that_no_honest_member_sends_is_refused() {
-    let holders = Holders::new(&Fixture::new(SIZE).committee);
+    let holders = Holders::new(&Fixture::new(SIZE).committee, 0);
     let lists: [&[u8]; 5] = [&[], &[1, 6, 0], &[0, 1], &[1, 2, 2], &[1, 200]];
     let are_taken = lists.map(|list| {
         let list = list.iter().copied().map(MemberId).collect();
