@@ -42,6 +42,11 @@ impl Claims {
         claims.map(|(member, &(_, lanes))| (member, lanes))
     }
 
+    /// The members that have named one lane of it.
+    pub fn naming(&self, block: BlockId, lane: MemberId) -> MemberSet {
+        self.of(block).filter(|(_, lanes)| lanes.contains(lane)).map(|(member, _)| member).collect()
+    }
+
     /// Those of `lanes` that too few members have named.
     pub fn lacking(&self, block: BlockId, lanes: MemberSet) -> MemberSet {
         lanes.difference(self.enough.get(&block).copied().unwrap_or_default())

@@ -23,7 +23,7 @@
 //! | `views.rs` | how votes and timeouts add up, and which view may be given up | T1 to T3 |
 //! | `commits.rs` | when a block is committed | V8 |
 //! | `verdicts.rs` | which clients' signatures count as valid | K2 |
-//! | `safety/storing.rs` | with fewer copies, when a vote may leave without its payloads | V10, V11 |
+//! | `safety/storing.rs` | with fewer copies, when a vote may leave without its payloads | V10 to V12 |
 //! | `ahead.rs`, `jobs.rs` | which batches, derived on other threads and before their commit, still count | C7 |
 //! | `certifier.rs` | how signature shares become a certificate | C3, C4, C10 |
 //! | `kept_blocks.rs` | which certified blocks stay in memory | R8 |

@@ -43,15 +43,13 @@ pub struct Node {
     /// The lanes of this member's newest storage claim (V10), and of the newest that is synced.
     pub(crate) claimed_lanes: Option<MemberSet>,
     pub(crate) stored_lanes: MemberSet,
-    /// The lanes that it had not stored, and knew to be good, when its vote left (V11).
-    pub(crate) trusted_lanes: MemberSet,
 }
 
 impl Node {
     fn new(contents: Contents) -> Self {
         let (state, unverified, is_forged, good_lanes, bad_lanes) = Default::default();
         let (state_before, tc, stored) = Default::default();
-        let (claimed_lanes, stored_lanes, trusted_lanes) = Default::default();
+        let (claimed_lanes, stored_lanes) = Default::default();
         Self {
             contents,
             state,
@@ -64,7 +62,6 @@ impl Node {
             bad_lanes,
             claimed_lanes,
             stored_lanes,
-            trusted_lanes,
         }
     }
 
@@ -101,11 +98,6 @@ impl Node {
     /// The lanes in which it found an invalid one.
     pub fn bad_lanes(&self) -> MemberSet {
         self.bad_lanes
-    }
-
-    /// The lanes that it knew to be good when it voted without their payloads (V11).
-    pub fn trusted_lanes(&self) -> MemberSet {
-        self.trusted_lanes
     }
 
     /// With fewer copies, the lanes that this member has not synced whole.

@@ -111,9 +111,9 @@ impl Verdicts {
         self.claims.lacking(id, unchecked)
     }
 
-    /// The lanes that are decided so far, and good.
-    pub fn known_good(&self, id: BlockId, node: &Node) -> MemberSet {
-        unrefuted_lanes(node).difference(self.undecided_lanes(id, node))
+    /// The members that say that one lane of a block is good.
+    pub fn witnesses(&self, id: BlockId, lane: MemberId) -> MemberSet {
+        self.claims.naming(id, lane)
     }
 
     /// The good lanes of a block, once it is derivable and every lane in it is decided.

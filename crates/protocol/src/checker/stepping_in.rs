@@ -12,83 +12,114 @@ use larkspur_safety::Safety;
 use crate::{context::Context, mempool::Mempool};
 
 /// This member's part in making up for the claims that one block lacks.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
 pub struct SteppingIn {
-    /// Since when the block's claims should all have been on their way.
-    due_ms: Option<u64>,
+    block: BlockId,
+    complete_ms: u64,
+    /// Since when its storage claims, and its verdicts, should all have been on their way.
+    copies_due_ms: Option<u64>,
+    verdicts_due_ms: Option<u64>,
     /// The lanes for which this member's turn has come.
     lanes: MemberSet,
 }
 
-/// What a block lacks, and this member could supply.
-#[derive(Clone, Copy)]
-pub struct Lacks {
-    pub block: BlockId,
-    /// The lanes that have too few copies for a vote (V11).
-    pub copies: MemberSet,
-    /// The lanes that have no verdict (K2).
-    pub verdicts: MemberSet,
-    /// Whether no block waits for this member's checks, and how long others are given for theirs.
-    pub can_check: bool,
-    pub check_grace_ms: u64,
-}
-
 impl SteppingIn {
-    pub fn due_ms(&self) -> Option<u64> {
-        self.due_ms
+    pub fn new(block: BlockId, complete_ms: u64) -> Self {
+        let (copies_due_ms, verdicts_due_ms, lanes) = Default::default();
+        Self { block, complete_ms, copies_due_ms, verdicts_due_ms, lanes }
     }
 
-    /// Claims are due once a quorum has made some. Links that break can lose them, so they are also
-    /// due half of `timeout_ms` after the block was `complete_ms` here.
-    pub fn review(&mut self, cx: &Context, safety: &Safety, id: BlockId, complete_ms: u64) {
-        if self.due_ms.is_none()
-            && (safety.stored_by(id).count() >= cx.committee.quorum()
-                || cx.clock.passed(complete_ms, cx.tuning.timeout_ms / 2))
-        {
-            self.due_ms = Some(cx.clock.now_ms);
-        }
+    pub fn lanes(&self) -> MemberSet {
+        self.lanes
     }
 
-    /// The lanes to fetch now, and how many of them are new.
+    /// Of the lanes that are `bare` here, those to fetch now. Others are given `check_grace_ms` for their
+    /// checks. That is `None` while a block waits for this member's own, as it then has no CPU to offer.
     pub fn lanes_to_fetch(
         &mut self,
         cx: &Context,
         (safety, mempool): (&Safety, &Mempool),
-        lacks: Lacks,
-    ) -> (MemberSet, usize) {
-        let (lacking, before) = (lacks.copies.union(lacks.verdicts), self.lanes.len());
-        if lacking.difference(self.lanes).is_empty() {
-            return (lacking, 0);
+        bare: MemberSet,
+        check_grace_ms: Option<u64>,
+    ) -> MemberSet {
+        if safety.committed().contains(&self.block) {
+            self.for_verdicts(cx, safety, bare, check_grace_ms)
+        } else if !safety.withheld_votes().any(|it| it == self.block) {
+            MemberSet::default()
+        } else if cx.takes_manifests() {
+            self.for_copies(cx, safety, mempool, bare)
+        } else {
+            bare
         }
-        let copy_grace_ms =
-            cx.pace.extend(cx.tuning.check_grace_ms) + 2 * cx.disk.sync_ms(cx.clock.now_ms);
-        let copy_rounds = self.rounds(cx, copy_grace_ms, !lacks.copies.is_empty());
-        // The holders that were not asked to check have the first round (K3).
-        let may_check = lacks.can_check && !lacks.verdicts.is_empty();
-        let check_rounds = self.rounds(cx, lacks.check_grace_ms, may_check).saturating_sub(1);
-        for lane in lacking.difference(self.lanes).iter() {
-            let has_turn = if lacks.copies.contains(lane) && copy_rounds == 0 {
-                is_called_at_once(cx, mempool, lacks.block, lane)
-            } else {
-                let for_copies = if lacks.copies.contains(lane) { copy_rounds } else { 0 };
-                let for_verdict = if lacks.verdicts.contains(lane) { check_rounds } else { 0 };
-                is_called(cx, safety, (lacks.block, lane), for_copies, for_verdict)
-            };
-            if has_turn {
-                self.lanes.insert(lane);
-            }
-        }
-        (self.lanes.intersection(lacking), self.lanes.len() - before)
     }
 
-    /// How many rounds have begun. Those after the first allow for the last one's fetch and claim.
-    fn rounds(&self, cx: &Context, grace_ms: u64, is_needed: bool) -> u32 {
-        let Some(due_ms) = self.due_ms.filter(|_| is_needed) else { return 0 };
-        let round_ms = grace_ms + 3 * cx.round_trip_ms / 2;
-        let has_begun = |&nth: &u64| cx.clock.passed(due_ms, grace_ms + nth * round_ms);
-        // The last of these rounds calls every member of the largest committee.
-        (0..7).take_while(has_begun).count() as u32
+    /// Storage claims are due once a quorum has made some. Links that break can lose them, so they are
+    /// also due half of `timeout_ms` after the block was complete here.
+    fn for_copies(
+        &mut self,
+        cx: &Context,
+        safety: &Safety,
+        mempool: &Mempool,
+        bare: MemberSet,
+    ) -> MemberSet {
+        let (block, now_ms) = (self.block, cx.clock.now_ms);
+        let short = safety.lanes_short_of_copies(block).intersection(bare);
+        if self.copies_due_ms.is_none()
+            && (safety.writers_of(block).len() >= cx.committee.quorum()
+                || cx.clock.passed(self.complete_ms, cx.tuning.timeout_ms / 2))
+        {
+            self.copies_due_ms = Some(now_ms);
+        }
+        let grace_ms = cx.pace.extend(cx.tuning.check_grace_ms) + 2 * cx.disk.sync_ms(now_ms);
+        let round = self.copies_due_ms.map_or(0, |due_ms| round(cx, due_ms, grace_ms));
+        self.take_turns(short, |lane| {
+            if round == 0 {
+                return is_called_at_once(cx, mempool, block, lane);
+            }
+            let missing =
+                cx.committee.copies().saturating_sub(safety.holders_of(block, lane).len());
+            is_called(cx, safety, (block, lane), missing, round)
+        })
     }
+
+    /// At the commit, the holders that were not asked to check step in (K3). Their claims are then due.
+    fn for_verdicts(
+        &mut self,
+        cx: &Context,
+        safety: &Safety,
+        bare: MemberSet,
+        grace_ms: Option<u64>,
+    ) -> MemberSet {
+        let block = self.block;
+        let undecided = safety.undecided_lanes(block).intersection(bare);
+        let due_ms = *self.verdicts_due_ms.get_or_insert(cx.clock.now_ms + cx.round_trip_ms / 2);
+        let grace_ms = grace_ms.filter(|_| !undecided.is_empty());
+        let round = grace_ms.map_or(0, |grace_ms| round(cx, due_ms, grace_ms));
+        self.take_turns(undecided, |lane| {
+            let witnesses = || safety.checkers_of(block, lane).len();
+            let missing = || (cx.committee.max_faulty() + 1).saturating_sub(witnesses()).max(1);
+            round > 0 && is_called(cx, safety, (block, lane), missing(), round)
+        })
+    }
+
+    /// Those of the `lacking` lanes for which this member is called now, or has been.
+    fn take_turns(
+        &mut self,
+        lacking: MemberSet,
+        is_called: impl Fn(MemberId) -> bool,
+    ) -> MemberSet {
+        let called = lacking.difference(self.lanes).iter().filter(|&lane| is_called(lane));
+        self.lanes = self.lanes.union(called.collect());
+        self.lanes.intersection(lacking)
+    }
+}
+
+/// How many rounds have begun. Those after the first allow for the last one's fetch and claim.
+fn round(cx: &Context, due_ms: u64, grace_ms: u64) -> u32 {
+    let round_ms = grace_ms + 3 * cx.round_trip_ms / 2;
+    let has_begun = |&nth: &u64| cx.clock.passed(due_ms, grace_ms + nth * round_ms);
+    // The last of these calls every member of the largest committee.
+    (0..7).take_while(has_begun).count() as u32
 }
 
 /// A lane's own member replaces the holders that fail (H3). If it has failed itself, as many others
@@ -103,24 +134,19 @@ fn is_called_at_once(cx: &Context, mempool: &Mempool, block: BlockId, lane: Memb
     !holders.contains(cx.me) && place(cx.me, working.difference(holders), block, lane) < missing
 }
 
-/// The first round calls one member for each missing copy, or one for a missing verdict. Each further
-/// round calls twice as many as the last. Members that have written the block are known to be able.
+/// The first round calls one member for each `missing` claim, and each further round twice as many more.
+/// Members that have written the block are known to be able.
 fn is_called(
     cx: &Context,
     safety: &Safety,
     (block, lane): (BlockId, MemberId),
-    copy_rounds: u32,
-    check_rounds: u32,
+    missing: usize,
+    round: u32,
 ) -> bool {
-    if copy_rounds + check_rounds == 0 {
-        return false;
-    }
-    let writers = MemberSet::from_iter(safety.stored_by(block).map(|(member, _)| member));
-    let holders = safety.holders_of(block, lane);
+    let writers = safety.writers_of(block);
     let able = if writers.len() >= cx.committee.quorum() { writers } else { cx.responsive() };
-    let missing = cx.committee.copies().saturating_sub(holders.len());
-    let called = (missing * ((1 << copy_rounds) - 1)).max((1 << check_rounds) - 1);
-    place(cx.me, able.difference(holders), block, lane) < called
+    let done = safety.holders_of(block, lane).union(safety.checkers_of(block, lane));
+    place(cx.me, able.difference(done), block, lane) < missing * ((1 << round) - 1)
 }
 
 /// How many of the `candidates` come before `me`, in an order that changes with the block and the lane.

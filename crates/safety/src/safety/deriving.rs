@@ -42,6 +42,11 @@ impl Safety {
         self.verdicts.undecided_lanes(id, self.tree.get(&id).expect("it is in the tree"))
     }
 
+    /// The members that say that they have found one lane of a block good.
+    pub fn checkers_of(&self, id: BlockId, lane: MemberId) -> MemberSet {
+        self.verdicts.witnesses(id, lane)
+    }
+
     /// Gives an early share to each batch ahead of the log that may have one (C7, C8).
     pub fn sign_early(&mut self) -> Result<(), Halt> {
         self.unless_halted(|safety| {

@@ -13,6 +13,10 @@ use larkspur_proof::{MemberId, MemberSet};
 use super::Safety;
 use crate::{Durable, Node, Unsynced, VotingMessage};
 
+/// How many blocks of a view a member votes for beyond the last whose verdicts it has, or could reach by
+/// itself. Checks then have about 60 ms more than storage claims, and so seldom hold up a vote.
+const UNCHECKED_BLOCKS: usize = 2;
+
 /// The votes that are synced and have not been sent.
 #[derive(Default)]
 pub(super) struct Withheld {
@@ -40,9 +44,14 @@ impl Safety {
         self.stored.of(block)
     }
 
+    /// Just the members.
+    pub fn writers_of(&self, block: BlockId) -> MemberSet {
+        self.stored.of(block).map(|(member, _)| member).collect()
+    }
+
     /// The members that say that they have stored one lane of a block.
     pub fn holders_of(&self, block: BlockId, lane: MemberId) -> MemberSet {
-        self.stored.of(block).filter(|(_, lanes)| lanes.contains(lane)).map(|it| it.0).collect()
+        self.stored.naming(block, lane)
     }
 
     /// The lanes of a block that this member has not stored, and too few others have.
@@ -119,10 +128,6 @@ impl Safety {
             if self.can_release_a_vote(counts_claims) {
                 released.extend(self.withheld.votes.pop_front().map(|(_, vote)| vote));
                 self.withheld.last_released = Some(ballot.block);
-                if let Some(node) = self.tree.get_mut(&ballot.block) {
-                    let good = self.verdicts.known_good(ballot.block, node);
-                    node.trusted_lanes = good.intersection(node.unstored_lanes());
-                }
             } else if ballot.view < self.view() {
                 self.withheld.drop_through(ballot.view);
             } else {
@@ -133,8 +138,8 @@ impl Safety {
     }
 
     /// Enough copies (V11): a vote leaves only if, for each lane of its block, the member has stored
-    /// the lane whole, or knows it to be good and has `copies` members' claims to have stored it. The
-    /// block's parent must have a QC, or be the block of the last vote that left.
+    /// the lane whole, or has `copies` members' claims to have stored it. The block's parent must have
+    /// a QC, or be the block of the last vote that left.
     ///
     /// Neither is needed once the vote's view has a QC at its height or above. The block then has a QC
     /// already, or lies below one, or can never get one.
@@ -144,13 +149,22 @@ impl Safety {
             return true;
         }
         let Some(node) = self.tree.get(&id) else { return false };
-        let (parent, unstored) = (node.block().parent, node.unstored_lanes());
+        let parent = node.block().parent;
         let is_parent_stored = self.withheld.last_released == Some(parent) || self.has_qc(parent);
-        let have_others_stored = || {
-            self.lanes_short_of_copies(id).is_empty()
-                && unstored.difference(self.verdicts.known_good(id, node)).is_empty()
-        };
-        is_parent_stored && (unstored.is_empty() || (counts_claims && have_others_stored()))
+        let is_stored = node.unstored_lanes().is_empty()
+            || (counts_claims && self.lanes_short_of_copies(id).is_empty());
+        is_parent_stored && is_stored && !self.is_far_past_verdicts(ballot)
+    }
+
+    /// Verdicts in time (V12): the vote also waits while the block two below, in the same view, lacks the
+    /// verdict on a lane that this member has not stored. Few honest members may have those, so a leader
+    /// must not be able to have many such blocks committed.
+    fn is_far_past_verdicts(&self, ballot: &Ballot) -> bool {
+        self.tree.ancestry(ballot.block).nth(UNCHECKED_BLOCKS).is_some_and(|(&id, node)| {
+            let is_open = node.block().view == ballot.view && id.height > self.tree.height();
+            let undecided = self.verdicts.undecided_lanes(id, node);
+            is_open && !undecided.intersection(node.unstored_lanes()).is_empty()
+        })
     }
 }
 

@@ -27,10 +27,10 @@ fn fixture() -> Fixture {
     Fixture::new(7).with_copies(4)
 }
 
-/// The first two blocks of the first view.
-fn proposals() -> [Proposal; 2] {
+/// The first three blocks of the first view.
+fn proposals() -> [Proposal; 3] {
     let (fixture, mut parent) = (fixture(), Ballot::GENESIS.block);
-    [0, 1].map(|sequence| {
+    [0, 1, 2].map(|sequence| {
         let (cursor, transactions) =
             (Cursor { incarnation: 1, sequence }, [fixture.transaction(0, 9)]);
         let bundle =
@@ -109,23 +109,31 @@ fn heights(messages: &[VotingMessage]) -> Vec<u64> {
 }
 
 #[test]
-fn a_vote_without_a_payload_needs_enough_copies_and_a_good_verdict_and_a_high_load() {
-    let [first, _] = &proposals();
-    let table =
-        [(4, 3, true, true), (3, 3, true, false), (4, 2, true, false), (6, 6, false, false)];
-    for (stored, good, counts_claims, votes) in table {
+fn a_vote_without_a_payload_needs_enough_copies_and_a_high_load() {
+    let [first, ..] = &proposals();
+    for (stored, counts_claims, votes) in [(4, true, true), (3, true, false), (6, false, false)] {
         let mut member = Member::new(0);
         assert_eq!(member.vote(first, FIRST), [VotingMessage::Stored(first.block.id(), FIRST)]);
-        member.hear(first, stored, good);
-        assert_eq!(member.released(counts_claims) == [1], votes, "{stored} copies, {good} checks");
-        let trusted = member.0.tree().get(&first.block.id()).unwrap().trusted_lanes();
-        assert_eq!(trusted, if votes { SECOND } else { MemberSet::default() });
+        member.hear(first, stored, 0);
+        assert_eq!(member.released(counts_claims) == [1], votes, "{stored} copies");
     }
 }
 
 #[test]
+fn votes_go_only_two_blocks_past_the_verdicts_on_lanes_that_are_not_here() {
+    let (mut member, all) = (Member::new(0), &proposals());
+    for proposal in all {
+        member.vote(proposal, FIRST);
+        member.hear(proposal, 4, 2);
+    }
+    assert_eq!(member.released(true), [1, 2]);
+    member.hear(&all[0], 4, 3);
+    assert_eq!(member.released(true), [3]);
+}
+
+#[test]
 fn a_payload_that_comes_later_is_claimed_and_frees_the_vote_only_after_its_own_sync() {
-    let (mut member, [first, _]) = (Member::new(0), &proposals());
+    let (mut member, [first, ..]) = (Member::new(0), &proposals());
     member.vote(first, FIRST);
     member.receive(first, BOTH);
     member.0.store_more(first.block.id());
@@ -138,7 +146,7 @@ fn a_payload_that_comes_later_is_claimed_and_frees_the_vote_only_after_its_own_s
 
 #[test]
 fn a_vote_for_a_whole_block_waits_for_that_for_its_parent() {
-    let (mut member, [first, second]) = (Member::new(0), &proposals());
+    let (mut member, [first, second, _]) = (Member::new(0), &proposals());
     member.vote(first, FIRST);
     assert_eq!(heights(&member.vote(second, BOTH)), [0; 0]);
     member.hear(first, 4, 3);
@@ -147,7 +155,7 @@ fn a_vote_for_a_whole_block_waits_for_that_for_its_parent() {
 
 #[test]
 fn a_qc_frees_the_votes_for_its_block_and_for_those_below() {
-    let (mut member, [first, second]) = (Member::new(0), &proposals());
+    let (mut member, [first, second, _]) = (Member::new(0), &proposals());
     member.vote(first, FIRST);
     member.vote(second, FIRST);
     for peer in 1..=5 {
@@ -162,7 +170,7 @@ fn a_qc_frees_the_votes_for_its_block_and_for_those_below() {
 
 #[test]
 fn a_timeout_does_not_wait_for_a_withheld_vote_and_no_vote_follows_it() {
-    let (mut member, [first, _]) = (Member::new(0), &proposals());
+    let (mut member, [first, ..]) = (Member::new(0), &proposals());
     member.vote(first, FIRST);
     member.0.time_out();
     assert!(matches!(member.sync()[..], [VotingMessage::Timeout(..)]));
@@ -173,7 +181,7 @@ fn a_timeout_does_not_wait_for_a_withheld_vote_and_no_vote_follows_it() {
 /// It takes part in the same view again, which R12 otherwise rules out.
 #[test]
 fn a_restart_does_not_turn_a_withheld_vote_into_one_that_has_left() {
-    let (mut member, [first, second]) = (Member::new(0), &proposals());
+    let (mut member, [first, second, _]) = (Member::new(0), &proposals());
     member.receive(first, FIRST);
     assert!(member.0.vote(first.block.id(), UNIX_MS));
     let mut recovered = Recovered::default();
