@@ -54,7 +54,8 @@ impl SteppingIn {
     }
 
     /// Storage claims are due once a quorum has made some. Links that break can lose them, so they are
-    /// also due half of `timeout_ms` after the block was complete here.
+    /// also due half of `timeout_ms` after the block was complete here. The first round calls a member
+    /// for each missing copy, and each further round twice as many more.
     fn for_copies(
         &mut self,
         cx: &Context,
@@ -78,11 +79,12 @@ impl SteppingIn {
             }
             let missing =
                 cx.committee.copies().saturating_sub(safety.holders_of(block, lane).len());
-            is_called(cx, safety, (block, lane), missing, round)
+            is_among_first(cx, safety, (block, lane), missing * ((1 << round) - 1))
         })
     }
 
     /// At the commit, the holders that were not asked to check step in (K3). Their claims are then due.
+    /// If a member for each missing claim does not help, the lane is probably bad, and everyone needs it.
     fn for_verdicts(
         &mut self,
         cx: &Context,
@@ -98,7 +100,7 @@ impl SteppingIn {
         self.take_turns(undecided, |lane| {
             let witnesses = || safety.checkers_of(block, lane).len();
             let missing = || (cx.committee.max_faulty() + 1).saturating_sub(witnesses()).max(1);
-            round > 0 && is_called(cx, safety, (block, lane), missing(), round)
+            round > 1 || (round == 1 && is_among_first(cx, safety, (block, lane), missing()))
         })
     }
 
@@ -134,19 +136,18 @@ fn is_called_at_once(cx: &Context, mempool: &Mempool, block: BlockId, lane: Memb
     !holders.contains(cx.me) && place(cx.me, working.difference(holders), block, lane) < missing
 }
 
-/// The first round calls one member for each `missing` claim, and each further round twice as many more.
-/// Members that have written the block are known to be able.
-fn is_called(
+/// Whether this member is one of the first `count` that could add a claim for a lane. Members that have
+/// written the block are known to be able.
+fn is_among_first(
     cx: &Context,
     safety: &Safety,
     (block, lane): (BlockId, MemberId),
-    missing: usize,
-    round: u32,
+    count: usize,
 ) -> bool {
     let writers = safety.writers_of(block);
     let able = if writers.len() >= cx.committee.quorum() { writers } else { cx.responsive() };
     let done = safety.holders_of(block, lane).union(safety.checkers_of(block, lane));
-    place(cx.me, able.difference(done), block, lane) < missing * ((1 << round) - 1)
+    place(cx.me, able.difference(done), block, lane) < count
 }
 
 /// How many of the `candidates` come before `me`, in an order that changes with the block and the lane.

@@ -172,6 +172,21 @@ impl Behavior for ClaimEverything {
     }
 }
 
+/// Takes back the claims of checks that the behaviors before it have made.
+pub struct ClaimNoChecks;
+
+impl Behavior for ClaimNoChecks {
+    fn on_event(&mut self, context: &mut Context, _: &Event) -> bool {
+        context.messages.retain(|(_, it)| !matches!(it, Message::Claim(..)));
+        true
+    }
+
+    fn on_send(&mut self, context: &mut Context, _: MemberId, sent: Message) -> Option<Message> {
+        context.messages.retain(|(_, it)| !matches!(it, Message::Claim(..)));
+        (!matches!(sent, Message::Claim(..))).then_some(sent)
+    }
+}
+
 /// Draws duties with an empty queue, and makes no claims in the second half of each cycle.
 pub struct DropDuties;
 
