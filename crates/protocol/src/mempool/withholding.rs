@@ -108,6 +108,13 @@ impl Withholding {
         (0..self.peers.len() as u8).map(MemberId).filter(|&peer| self.applies_to(peer)).collect()
     }
 
+    /// A peer that has just linked would otherwise send bundles until the next repeat.
+    pub fn on_link_up(&self, cx: &mut Context, peer: MemberId) {
+        if self.repeats.is_some() {
+            cx.outbox.send(Recipient::One(peer), NonVoting::Behind(true));
+        }
+    }
+
     /// A new link begins with the whole lane.
     pub fn forget(&mut self, peer: MemberId) {
         self.peers[peer.index()] = Peer::default();
