@@ -16,8 +16,11 @@ use crate::Status;
 const LOOK_INTERVAL: Duration = Duration::from_millis(100);
 /// Between two checks of what is kept, and two attempts at a batch that nobody could supply.
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
-/// How many batches are fetched at once. It leaves the reader turns for clients.
-const FETCHES: usize = 3;
+/// A member that has just caught up needs its link and its peers' for taking its duties back. With short
+/// rounds, all that it owes is also kept elsewhere by then (journal 2860).
+const GRACE: Duration = Duration::from_secs(5);
+/// How many batches are fetched at once. At the highest rates, two bring about half as much as the log.
+const FETCHES: usize = 2;
 
 pub struct Debtor {
     pub whole: WholeBatches,
@@ -76,9 +79,14 @@ impl Debtor {
     /// The newest go first, as they will be the last to be kept.
     async fn fetch_all(&self) -> Infallible {
         let log = self.whole.log();
+        let mut is_paying = false;
         loop {
             // Until it has caught up, the member needs its link for the ids.
             _ = self.status.subscribe().wait_for(|it| it.voting || it.standby().is_some()).await;
+            let was_paying = std::mem::replace(&mut is_paying, log.owed_batches() > 0);
+            if is_paying && !was_paying {
+                sleep(GRACE).await;
+            }
             let newest = log.last_owed_below(Height(u64::MAX));
             let owed = stream::unfold(Height(u64::MAX), async |below| {
                 log.last_owed_below(below).map(|height| (height, height))
