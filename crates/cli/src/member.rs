@@ -136,6 +136,10 @@ fn reload(path: &Path, at_start: &Config, running: &watch::Sender<Config>) -> an
 fn warm_memory(mib: u16) {
     if mib > 0 {
         mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, -1);
-        std::hint::black_box(vec![1u8; usize::from(mib) << 20]);
+        let mut memory = vec![0u8; usize::from(mib) << 20];
+        let threads = std::thread::available_parallelism().map_or(1, usize::from).min(8);
+        let parts = memory.chunks_mut((usize::from(mib) << 20).div_ceil(threads));
+        std::thread::scope(|scope| parts.for_each(|part| _ = scope.spawn(|| part.fill(1))));
+        std::hint::black_box(memory);
     }
 }
