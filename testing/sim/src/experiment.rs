@@ -118,6 +118,10 @@ pub struct Experiment {
     /// The regions that fail.
     #[arg(long, value_delimiter = ',', default_value = "1", requires = "failures")]
     regions: Vec<usize>,
+    /// Every third member is dead for this long from a second into the measurement. As many others
+    /// die for good 3 s after those return.
+    #[arg(long, value_name = "MS")]
+    swap: Option<u64>,
     /// What f Byzantine members do.
     #[arg(long, value_delimiter = ',')]
     attack: Vec<Attack>,
@@ -205,6 +209,12 @@ impl Experiment {
             let region = Vec::from_iter((0..self.members).filter(fails));
             scenario = scenario.with(FAULT_MS, 3_000, &leaders[..1], killed);
             scenario = scenario.with(FAULT_MS + 8_000, 5_000, &region, killed);
+        }
+        if let Some(down_ms) = self.swap {
+            let third = |first| (first..self.members).step_by(3).take(scenario.max_faulty());
+            let [first, second] = [0, 1].map(|it| Vec::from_iter(third(it)));
+            scenario = scenario.with(FAULT_MS, down_ms, &first, killed);
+            scenario = scenario.with(FAULT_MS + down_ms + 3_000, 1, &second, Fault::Death);
         }
         if !self.attack.is_empty() {
             let after_row = self.from_view + self.row;
