@@ -46,6 +46,11 @@ impl Contents {
         })
     }
 
+    /// A further body with all the bundles that are here. `None` if there is none.
+    pub fn payloads_as_body(&self, id: BlockId) -> Option<Body> {
+        self.body_beyond(id, &Self::new(self.block().clone())?)
+    }
+
     /// The signed round that a body absorbs, if [`Self::body`] has just made it.
     pub fn round_of(body: &Body) -> Option<FinalRound> {
         let head = &mut body.parts.first()?.clone();
@@ -59,12 +64,11 @@ impl Contents {
     pub fn from_body(body: &Body) -> Result<Self, Error> {
         const WRONG: Error = Error::Malformed("a body does not match its block");
         let mut input = Bytes::from(body.parts.concat());
-        let nothing = Self::new(Codec::read(&mut input)?).ok_or(WRONG)?;
-        let mut contents = nothing.clone();
+        let mut contents = Self::new(Codec::read(&mut input)?).ok_or(WRONG)?;
         if let Some(inbox) = Codec::read(&mut input)? {
             contents.fill_inbox(&inbox);
         }
-        for place in 0..nothing.block().bundles.len() {
+        for place in 0..contents.block().bundles.len() {
             let tag = input.first().copied().filter(|&it| it >= ELSEWHERE);
             input.advance(tag.is_some().into());
             match tag {
@@ -76,7 +80,7 @@ impl Contents {
         let id = contents.block().id();
         let matches = match body.key == id.digest {
             true => contents.is_derivable(),
-            false => contents.body_beyond(id, &nothing).is_some_and(|it| it.key == body.key),
+            false => contents.payloads_as_body(id).is_some_and(|it| it.key == body.key),
         };
         if matches { Ok(contents) } else { Err(WRONG) }
     }

@@ -4,6 +4,7 @@
 mod gather;
 mod public;
 mod requests;
+mod stragglers;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -36,6 +37,8 @@ pub use self::{public::router, requests::LinkRequests};
 const PEERS_BEFORE_LEDGER: usize = 2;
 /// How long members have for the bare parts of a batch before the ledger is asked for all of it too.
 const PARTS_BEFORE_LEDGER: Duration = Duration::from_secs(1);
+/// And for a batch of a closed epoch, before members are asked for its block.
+const PARTS_BEFORE_STRAGGLERS: Duration = Duration::from_secs(2);
 /// How many batches of a run have their parts gathered at once.
 const GATHERED_AT_ONCE: usize = 4;
 
@@ -95,7 +98,7 @@ impl Sources {
         let (header, ended) = (own.header().clone(), CancellationToken::new());
         let from_members = async {
             let _ending = ended.clone().drop_guard();
-            gather(own, self.members(header.height), &self.demotions).await
+            gather(own.clone(), self.members(header.height), &self.demotions).await
         };
         let from_ledger = async {
             _ = timeout(PARTS_BEFORE_LEDGER, ended.cancelled()).await;
@@ -103,7 +106,19 @@ impl Sources {
             let copy = copy.ok_or(Code::NotFound)??;
             (*copy.header() == header).then_some(copy).ok_or(Refusal::from(Code::BadData))
         };
-        Ok(select_ok([from_members.boxed(), from_ledger.boxed()]).await?.0)
+        let with_stragglers = async {
+            let known = &self.epoch.known;
+            if header.epoch == known.newest().epoch() || !self.has_fewer_copies(header.height) {
+                return Err(Code::NotFound.into());
+            }
+            _ = timeout(PARTS_BEFORE_STRAGGLERS, ended.cancelled()).await;
+            let (committee, urls) =
+                (known.nearest(header.epoch), peers::holders(known, header.height));
+            let members = urls.iter().map(|url| self.by_url[url].clone()).collect();
+            let more = stragglers::fill(own.clone(), committee, members).await?;
+            gather(more, self.members(header.height), &self.demotions).await
+        };
+        Ok(select_ok([from_members.boxed(), with_stragglers.boxed(), from_ledger.boxed()]).await?.0)
     }
 
     async fn verify(self: Arc<Self>, certified: Arc<CertifiedHeader>) -> Result<(), Refusal> {

@@ -49,6 +49,7 @@ mod certifier;
 mod claims;
 mod commits;
 mod crypto;
+mod earlier_blocks;
 mod jobs;
 mod kept_blocks;
 mod own_start;

@@ -314,6 +314,11 @@ impl BlockTree {
         node.stored.take_unwritten(id, &node.contents)
     }
 
+    /// The blocks of which anything has been written.
+    pub(crate) fn written(&self) -> impl Iterator<Item = (&BlockId, &Contents)> {
+        self.nodes.iter().filter(|(_, it)| !it.stored.is_empty()).map(|(id, it)| (id, &it.contents))
+    }
+
     /// The payloads that the batch of a derivable block takes over. No others are written after this.
     pub(crate) fn seal(&mut self, id: BlockId) -> Payloads {
         let node = self.nodes.get_mut(&id).expect("it is derivable");

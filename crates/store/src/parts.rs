@@ -1,7 +1,9 @@
 //! Reading a batch part by part, whether its parts are whole or bare (W26).
 
+use std::sync::Arc;
+
 use bytes::Bytes;
-use larkspur_chain::{PartialBatch, PartialEntries, WholePart};
+use larkspur_chain::{BlockId, Body, Bundle, Contents, PartialBatch, PartialEntries, WholePart};
 use larkspur_proof::{Batch, Height, Transaction, codec::Codec};
 
 use crate::{
@@ -9,7 +11,7 @@ use crate::{
     log::{Log, Stored},
     metadata::{BatchMetadata, Slots, StoredPart},
     reader::Reader,
-    record::{BatchRef, CertifiedRef, LaterParts},
+    record::{BatchRef, BodyRef, CertifiedRef, LaterParts},
 };
 
 /// These work on any batch, whatever the store lacks of it. [`Reader::batch`] and
@@ -34,6 +36,21 @@ impl Reader {
     /// Their numbers alone. It reads no payload but those that came after the batch.
     pub fn whole_part_numbers(&self, height: Height) -> Result<Option<Vec<u32>>, Error> {
         self.0.read(height, |stored| self.0.whole_part_numbers(stored))
+    }
+
+    /// The bundles that have been written of a block above the certified batches (W31). It reads nothing
+    /// unless the block is here, and leaves out what is damaged.
+    pub fn bundles_of(&self, block: BlockId) -> Vec<Arc<Bundle>> {
+        let mut bodies = self.0.catalog().bodies.clone();
+        bodies.retain(|body| body.height == block.height);
+        if !bodies.iter().any(|body| body.key == block.digest) {
+            return Vec::new();
+        }
+        let read = |BodyRef { height, key, bytes }| {
+            Contents::from_body(&Body { height, key, parts: vec![self.0.blob(bytes).ok()?] }).ok()
+        };
+        let own = bodies.into_iter().filter_map(read).filter(|it| it.block().id() == block);
+        own.flat_map(|it| Vec::from_iter(it.bundles().cloned())).collect()
     }
 }
 

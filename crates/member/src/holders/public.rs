@@ -4,6 +4,7 @@
 use std::sync::Arc;
 
 use axum::Router;
+use bytes::Bytes;
 use futures::{
     FutureExt, StreamExt,
     future::BoxFuture,
@@ -14,13 +15,13 @@ use larkspur_api::{
     budget::Budget,
     server::Connection,
     v1::{
-        PartsRequest, PartsResponse,
+        BundlesRequest, BundlesResponse, PartsRequest, PartsResponse,
         holder_client::HolderClient,
         holder_server::{self, HolderServer, SERVICE_NAME},
     },
 };
 use larkspur_base::peers::dial;
-use larkspur_chain::WholePart;
+use larkspur_chain::{BlockId, WholePart};
 use larkspur_proof::{Height, codec::Codec};
 use larkspur_store::Reader;
 use tokio::sync::OnceCell;
@@ -44,13 +45,23 @@ impl AtUrl {
         Self { url, channel: Arc::default() }
     }
 
+    async fn client(&self) -> Result<HolderClient<Channel>, Refusal> {
+        let channel = self.channel.get_or_try_init(|| dial(self.url.clone())).await?;
+        Ok(HolderClient::new(channel.clone()).max_decoding_message_size(MAX_MESSAGE_BYTES))
+    }
+
+    /// The encoded list of what the member has written of a block whose batch it lacks (W31).
+    pub async fn bundles(self, block: BlockId) -> Result<Bytes, Refusal> {
+        let request =
+            BundlesRequest { height: block.height.0, block: block.digest.to_bytes().into() };
+        Ok(self.client().await?.bundles(request).await?.into_inner().bundles)
+    }
+
     /// A failure counts as having nothing.
     async fn call(self, height: Height, numbers: Vec<u32>) -> PartsResponse {
         let call = async {
-            let channel = self.channel.get_or_try_init(|| dial(self.url.clone())).await?;
-            let client = HolderClient::new(channel.clone());
-            let mut client = client.max_decoding_message_size(MAX_MESSAGE_BYTES);
-            let answer = client.parts(PartsRequest { height: height.0, numbers }).await?;
+            let answer =
+                self.client().await?.parts(PartsRequest { height: height.0, numbers }).await?;
             Ok::<_, Refusal>(answer.into_inner())
         };
         let log = |refusal: &_| tracing::debug!(self.url, %refusal, "cannot ask for parts");
@@ -108,5 +119,23 @@ impl holder_server::Holder for Service {
             self.budget.spend(answer.parts.len()).await;
         }
         Ok(Response::new(answer))
+    }
+
+    async fn bundles(
+        &self,
+        call: Request<BundlesRequest>,
+    ) -> Result<Response<BundlesResponse>, Status> {
+        let (connection, log) = (Connection::of(&call)?, self.log.clone());
+        let (BundlesRequest { height, block }, charged) = (call.into_inner(), connection.clone());
+        let read = connection.work(move || {
+            let block = BlockId { height: Height(height), digest: Codec::from_bytes(block)? };
+            let found = Some(log.bundles_of(block)).filter(|it| !it.is_empty());
+            Ok(found.map(|it| charged.hold(it.to_bytes().into())).unwrap_or_default())
+        });
+        let bundles = read.await?;
+        if !bundles.is_empty() {
+            self.budget.spend(bundles.len()).await;
+        }
+        Ok(Response::new(BundlesResponse { bundles }))
     }
 }

@@ -8,7 +8,7 @@ use larkspur_chain::{
 use larkspur_proof::{ClosingProof, Digest, Height, MemberId, Share};
 
 use super::{Appended, Safety};
-use crate::{EarlyBatch, Misbehaviour, Verified};
+use crate::{EarlyBatch, Misbehaviour, Node, Verified};
 
 impl Safety {
     /// Signs every uncertified header again, for peers that may have missed the shares (C6).
@@ -131,8 +131,11 @@ impl Safety {
         let HeldBatch::Partial(partial) = batch else { return batch.clone() };
         let checkpoint = Checkpoint::of(&self.committee, batch.header(), batch.checkpoint());
         let mut partial = partial.clone();
-        if let Some(node) = checkpoint.and_then(|it| self.tree.get(&it.state.ballot.block)) {
-            partial.fill_from(node.contents().bundles());
+        let own = checkpoint.map(|it| it.state.ballot.block).and_then(|id| {
+            self.tree.get(&id).map(Node::contents).or_else(|| self.earlier_blocks.get(&id))
+        });
+        if let Some(contents) = own {
+            partial.fill_from(contents.bundles());
         }
         partial.into()
     }
@@ -141,6 +144,7 @@ impl Safety {
         let height = batch.header().height;
         self.certifier.forget_up_to(height);
         self.forget_old_blocks(batch);
+        self.earlier_blocks.forget_up_to(height);
         self.writes.write(Record::Certificate(batch.certified().clone()));
         if height > self.origin_height() {
             self.closing_proof =

@@ -1,6 +1,6 @@
 //! The two ends of an epoch: starting at its origin (N6, N7), and leaving it (N5).
 
-use larkspur_chain::{Halt, HeldBatch, Recovered};
+use larkspur_chain::{BlockId, Halt, HeldBatch, Recovered};
 use larkspur_proof::{Batch, ClosingProof, Committees, Header, Height, MemberId};
 
 use super::Safety;
@@ -44,17 +44,23 @@ impl Safety {
     }
 
     /// What the disk and the index of ids hold, for whoever takes them over while they stay open.
-    /// `None` while a write or a claim of ids is waiting or under way. It leaves out the blocks, which
-    /// are of no use once the epoch has closed.
+    /// `None` while a write or a claim of ids is waiting or under way. Of the blocks, only the payloads
+    /// are of use once the epoch has closed, and only with fewer copies (S9).
     pub fn disk_at_rest(&self) -> Option<Recovered> {
         let syncs = self.writes.syncs_if_idle().filter(|_| self.ahead.given_to_index() == 0)?;
+        let closed = self.closing_proof.as_ref().map_or(Height(0), |it| it.header().height);
+        let is_relied_on = |(id, _): &(&BlockId, _)| {
+            (self.log.last().height.next()..=closed).contains(&id.height)
+                && self.has_fewer_copies_at(id.height)
+        };
+        let blocks = self.tree.written().chain(self.earlier_blocks.iter()).filter(is_relied_on);
         Some(Recovered {
+            bodies: blocks.filter_map(|(id, contents)| contents.payloads_as_body(*id)).collect(),
             safety_state: Some(self.signer.safety_state()),
             certified: self.last_certified.clone(),
             uncertified: self.log.uncertified().iter().cloned().collect(),
             floor: self.index_floor,
             syncs,
-            ..Recovered::default()
         })
     }
 

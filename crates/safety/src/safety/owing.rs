@@ -5,7 +5,7 @@
 //! there. With fewer copies no peer may have a whole batch, so it takes bare parts and marks them.
 
 use larkspur_chain::{HeldEntries, Log};
-use larkspur_proof::{Committee, Height};
+use larkspur_proof::{Committee, Committees, Height};
 
 use super::Safety;
 
@@ -17,7 +17,7 @@ impl Safety {
 
     /// Whether this height lies in an epoch with fewer copies. A batch has the copies of its own epoch.
     pub fn has_fewer_copies_at(&self, height: Height) -> bool {
-        self.committee_at(height).has_fewer_copies()
+        committee_at(self.authenticator.committees(), height).has_fewer_copies()
     }
 
     /// The last owed batch of those that have had no certificate on disk since the start, or 0.
@@ -29,7 +29,8 @@ impl Safety {
     pub(super) fn would_owe(&self, height: Height) -> bool {
         let own = self.committee.member(self.me).expect("it has a seat");
         // A member keeps its disk when it changes its name or its keys.
-        let mut members = self.committee_at(height).file().members.iter();
+        let mut members =
+            committee_at(self.authenticator.committees(), height).file().members.iter();
         !self.remembers_its_payloads()
             && members.any(|it| it.name == own.name || it.identity_key == own.identity_key)
     }
@@ -37,13 +38,13 @@ impl Safety {
     fn remembers_its_payloads(&self) -> bool {
         self.is_start_complete() && !self.signer.is_recovering()
     }
+}
 
-    fn committee_at(&self, height: Height) -> &Committee {
-        let committees = self.authenticator.committees();
-        let mut closings = committees.closings_from(0).iter().map(|it| it.header());
-        let closing = closings.find(|closing| height <= closing.height);
-        closing.map_or(&self.committee, |closing| committees.nearest(closing.epoch))
-    }
+/// The committee of the epoch that has this height.
+pub(super) fn committee_at(committees: &Committees, height: Height) -> &Committee {
+    let mut closings = committees.closings_from(0).iter().map(|it| it.header());
+    let closing = closings.find(|closing| height <= closing.height);
+    closing.map_or(committees.newest(), |closing| committees.nearest(closing.epoch))
 }
 
 /// The last uncertified batch that is owed, or 0.

@@ -279,5 +279,6 @@ fn unready(id: MemberId, status: Option<MemberStatus>, awake: MemberSet) -> Opti
     let unlinked = awake.iter().find(|&other| !linked(other));
     (status.refusing.map(|refusal| format!("it refuses as {}", refusal.code)))
         .or((!status.voting).then(|| "it does not vote".into()))
+        .or((status.owed_batches > 0).then(|| "it owes batches".into()))
         .or(unlinked.map(|other| format!("it has no link to member {other}")))
 }

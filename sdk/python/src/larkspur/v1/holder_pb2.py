@@ -24,7 +24,7 @@ _sym_db = _symbol_database.Default()
 
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x18larkspur/v1/holder.proto\x12\x0blarkspur.v1\"/\n\x0cPartsRequest\x12\x0e\n\x06height\x18\x01 \x01(\x04\x12\x0f\n\x07numbers\x18\x02 \x03(\r\",\n\rPartsResponse\x12\x0c\n\x04held\x18\x01 \x03(\r\x12\r\n\x05parts\x18\x02 \x01(\x0c\x32H\n\x06Holder\x12>\n\x05Parts\x12\x19.larkspur.v1.PartsRequest\x1a\x1a.larkspur.v1.PartsResponseb\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x18larkspur/v1/holder.proto\x12\x0blarkspur.v1\"/\n\x0cPartsRequest\x12\x0e\n\x06height\x18\x01 \x01(\x04\x12\x0f\n\x07numbers\x18\x02 \x03(\r\",\n\rPartsResponse\x12\x0c\n\x04held\x18\x01 \x03(\r\x12\r\n\x05parts\x18\x02 \x01(\x0c\"/\n\x0e\x42undlesRequest\x12\x0e\n\x06height\x18\x01 \x01(\x04\x12\r\n\x05\x62lock\x18\x02 \x01(\x0c\"\"\n\x0f\x42undlesResponse\x12\x0f\n\x07\x62undles\x18\x01 \x01(\x0c\x32\x8e\x01\n\x06Holder\x12>\n\x05Parts\x12\x19.larkspur.v1.PartsRequest\x1a\x1a.larkspur.v1.PartsResponse\x12\x44\n\x07\x42undles\x12\x1b.larkspur.v1.BundlesRequest\x1a\x1c.larkspur.v1.BundlesResponseb\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
@@ -35,6 +35,10 @@ if not _descriptor._USE_C_DESCRIPTORS:
   _globals['_PARTSREQUEST']._serialized_end=88
   _globals['_PARTSRESPONSE']._serialized_start=90
   _globals['_PARTSRESPONSE']._serialized_end=134
-  _globals['_HOLDER']._serialized_start=136
-  _globals['_HOLDER']._serialized_end=208
+  _globals['_BUNDLESREQUEST']._serialized_start=136
+  _globals['_BUNDLESREQUEST']._serialized_end=183
+  _globals['_BUNDLESRESPONSE']._serialized_start=185
+  _globals['_BUNDLESRESPONSE']._serialized_end=219
+  _globals['_HOLDER']._serialized_start=222
+  _globals['_HOLDER']._serialized_end=364
 # @@protoc_insertion_point(module_scope)

@@ -21,3 +21,17 @@ class PartsResponse(_message.Message):
     held: _containers.RepeatedScalarFieldContainer[int]
     parts: bytes
     def __init__(self, held: _Optional[_Iterable[int]] = ..., parts: _Optional[bytes] = ...) -> None: ...
+
+class BundlesRequest(_message.Message):
+    __slots__ = ("height", "block")
+    HEIGHT_FIELD_NUMBER: _ClassVar[int]
+    BLOCK_FIELD_NUMBER: _ClassVar[int]
+    height: int
+    block: bytes
+    def __init__(self, height: _Optional[int] = ..., block: _Optional[bytes] = ...) -> None: ...
+
+class BundlesResponse(_message.Message):
+    __slots__ = ("bundles",)
+    BUNDLES_FIELD_NUMBER: _ClassVar[int]
+    bundles: bytes
+    def __init__(self, bundles: _Optional[bytes] = ...) -> None: ...
