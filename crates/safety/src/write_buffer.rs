@@ -171,14 +171,15 @@ pub struct WriteBuffer {
     begun_small: u64,
     is_syncing_log: bool,
     is_syncing_state: bool,
-    /// The highest number of a finished sync.
+    /// The highest number of a finished sync, and of a finished one of the log.
     synced: u64,
+    synced_log: u64,
 }
 
 impl WriteBuffer {
     /// For a store that has had this many syncs since it was opened, all of them finished.
     pub(crate) fn after_syncs(count: u64) -> Self {
-        Self { begun: count, synced: count, ..Self::default() }
+        Self { begun: count, synced: count, synced_log: count, ..Self::default() }
     }
 
     /// How many syncs the store has had, unless one is under way or needed.
@@ -286,22 +287,25 @@ impl WriteBuffer {
         self.held.extend(messages.into_iter().map(|Unsynced(message)| Held { message, needs }));
     }
 
-    /// Asks for a sync although no message waits for it, and returns its number.
+    /// Asks for a sync of the log although no message waits for it, and returns the least number that
+    /// it can have.
     pub(crate) fn save_safety_state(&mut self) -> u64 {
         self.must_save_state = true;
         self.begun + 1
     }
 
-    /// Whether the safety state of that sync, or of a later one, is on disk.
+    /// Whether all that was written before that sync began is on disk. A sync of the safety state alone
+    /// does not show that, as it overtakes the records.
     pub(crate) fn has_synced(&self, number: u64) -> bool {
-        self.synced >= number
+        self.synced_log >= number
     }
 
     pub(crate) fn begin_sync(&mut self, kind: SyncKind, safety_state: Bytes) -> PendingSync {
         let is_log = kind == SyncKind::Log;
         let is_ready = if is_log { self.is_log_ready() } else { self.is_safety_state_ready() };
         assert!(is_ready, "a sync begins only when the buffer is ready");
-        (self.begun, self.must_save_state) = (self.begun + 1, false);
+        self.begun += 1;
+        self.must_save_state &= !is_log;
         if !(is_log && self.has_bulk()) {
             self.begun_small = self.begun;
         }
@@ -334,7 +338,7 @@ impl WriteBuffer {
                 self.is_syncing_log && number == self.begun_log,
                 "the log has one sync at a time"
             );
-            self.is_syncing_log = false;
+            (self.is_syncing_log, self.synced_log) = (false, number);
             released.extend(self.held.extract_if(.., |held| held.needs <= number));
         } else {
             assert!(self.is_syncing_state && number <= self.begun, "a sync finishes only once");
@@ -434,5 +438,23 @@ mod tests {
         let mut buffer = WriteBuffer::default();
         buffer.hold([Unsynced(order_vote(1))]);
         assert!(buffer.is_log_ready() && !buffer.is_safety_state_ready());
+    }
+
+    #[test]
+    fn a_sync_that_overtakes_the_records_does_not_complete_a_start() {
+        let mut buffer = WriteBuffer::default();
+        buffer.write(Record::Body(Body {
+            height: Height(1),
+            key: Digest::ZERO,
+            parts: Vec::new(),
+        }));
+        let number = buffer.save_safety_state();
+        buffer.hold([Unsynced(VotingMessage::OrderVote(Default::default()))]);
+        let are_synced = [SyncKind::SafetyState, SyncKind::Log].map(|kind| {
+            let synced = buffer.begin_sync(kind, Bytes::new()).sync(|_| Ok::<_, ()>(())).unwrap();
+            buffer.finish_sync(synced);
+            buffer.has_synced(number)
+        });
+        assert_eq!(are_synced, [false, true]);
     }
 }
