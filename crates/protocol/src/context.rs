@@ -11,7 +11,7 @@ use crate::{
     cadence::Cadence,
     clock::Clock,
     disk::SyncTimer,
-    distance::Distance,
+    distance::{Distance, MOST_TIMES},
     final_demand::FinalDemand,
     manifest_mode::ManifestMode,
     message::NonVoting,
@@ -98,7 +98,18 @@ impl Context {
 
     /// Large blocks (E7): what a full block holds under the present load, and at this distance.
     pub fn full_block(&self) -> Load {
-        self.distance.scale_block(self.scale.full_block(self.clock.now_ms))
+        let (grown, times) = (self.scale.full_block(self.clock.now_ms), self.headroom() as usize);
+        self.distance.scale_block(Load {
+            transactions: grown.transactions.max(times * Load::BASE_BLOCK.transactions),
+            bytes: grown.bytes.max(times * Load::BASE_BLOCK.bytes),
+        })
+    }
+
+    /// How many times the usual block and window the committee is taken to carry, without having shown it.
+    /// Fewer copies gain nothing below a high load, so a network that chooses them expects one.
+    pub fn headroom(&self) -> u64 {
+        let usual = if self.committee.has_fewer_copies() { MOST_TIMES } else { 1 };
+        self.tuning.headroom.unwrap_or(usual).clamp(1, MOST_TIMES)
     }
 
     /// Whether the load has lately been high enough for blocks to grow.

@@ -9,7 +9,7 @@ use crate::Load;
 /// The longest round trip of one continent.
 const NEAR_MS: u64 = 80;
 /// The base block then reaches the most that any block may hold (B5).
-const MOST_TIMES: u64 = (Load::BLOCK_LIMIT.bytes / Load::BASE_BLOCK.bytes) as u64;
+pub const MOST_TIMES: u64 = (Load::BLOCK_LIMIT.bytes / Load::BASE_BLOCK.bytes) as u64;
 
 /// A quorum's round trip without load. The default is near.
 #[derive(Clone, Copy, Debug, Default)]

@@ -48,6 +48,12 @@ pub struct Tuning {
     // of up to 48, where it gains little, and a leader that ignores one lane is found out later. Turn it
     // on there if acknowledgements take much of a slow link (journal 2801).
     pub defer_acknowledgements: Option<bool>,
+    /// How many times the usual window and block the member allows before any load has shown that the
+    /// committee can carry them, from 1 to 4 (E7, L6). The default is 4 with fewer copies, and otherwise 1.
+    // With 4, a sudden 600,000 a second needs no ramp. Off by default, as a sudden overload then holds light
+    // clients up four times as long. Raise it by 1 for each 150,000 a second that the committee is known
+    // to carry (journal 2802).
+    pub headroom: Option<u64>,
 }
 
 impl Default for Tuning {
@@ -66,6 +72,7 @@ impl Default for Tuning {
             check_grace_ms: 35,
             bare_parts_from_mbit: None,
             defer_acknowledgements: None,
+            headroom: None,
         }
     }
 }

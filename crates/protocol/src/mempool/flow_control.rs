@@ -84,6 +84,7 @@ impl Mempool {
         self.window.on_certified(safety.log().certified_height());
         self.window.set_most(widest_window(cx.full_block()), cx.is_load_high());
         self.window.set_distance(cx.distance);
+        self.window.set_headroom(cx.headroom());
         if self.window.advance_pace(cx.me, now_ms, round_trip_ms) {
             cx.clock.wake_in(cx.linger_ms().max(1));
         }

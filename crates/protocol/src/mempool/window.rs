@@ -113,6 +113,8 @@ pub struct Window {
     /// Whether blocks have grown with the load (E7).
     is_load_high: bool,
     distance: Distance,
+    /// How many times [`OPEN`] it opens to.
+    headroom: u64,
     /// For how long the mean queue has been under half of [`QUEUE_MS`].
     quiet_ms: u64,
     /// For how long in all it has been over that, since the committee became busy.
@@ -149,6 +151,7 @@ impl Window {
             most,
             is_load_high: false,
             distance: Distance::default(),
+            headroom: 1,
             size: OPEN,
             quiet_ms: REOPEN_MS,
             queued_ms: 0,
@@ -178,6 +181,10 @@ impl Window {
 
     pub fn set_distance(&mut self, distance: Distance) {
         self.distance = distance;
+    }
+
+    pub fn set_headroom(&mut self, headroom: u64) {
+        self.headroom = headroom;
     }
 
     /// The queue at a quorum, as of the last step.
@@ -273,7 +280,7 @@ impl Window {
     }
 
     fn uncertified_share(&self, lane: MemberId) -> u64 {
-        let block = self.distance.scale(cost(Load::BASE_BLOCK));
+        let block = self.distance.scale(self.headroom * cost(Load::BASE_BLOCK));
         let at_once = block.min(2 * self.size / self.lately.len() as u64);
         self.level.min(at_once + self.lately[lane.index()])
     }
@@ -403,8 +410,8 @@ impl Window {
             };
             ideal.max(probed.clamp(self.size, self.size + self.size / 32))
         } else {
-            let open =
-                least_open.max(newest.certified / newest.ms * OPEN_ROUND_TRIPS * round_trip_ms);
+            let open = (self.headroom * least_open)
+                .max(newest.certified / newest.ms * OPEN_ROUND_TRIPS * round_trip_ms);
             let open = open.clamp(self.size - self.size / 32, self.size + self.size / 8);
             // Slow start: a window that is nearly full grows by what is certified, and so doubles
             // in the time that a certificate takes. One that a queue has narrowed reopens gently.
