@@ -262,7 +262,7 @@ impl Acknowledgements {
 }
 
 /// Where a member sends its lane's payloads, in a network with fewer copies (H2).
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Appointment {
     /// Its lane's holders: itself, and then the others in the order in which they check (K1). With none
     /// named, everyone holds the lane.
@@ -271,9 +271,11 @@ pub struct Appointment {
     pub site: MemberId,
     /// Whether it takes manifests in place of other lanes' bundles (H1).
     pub takes_manifests: bool,
+    /// Whether a quorum of lanes like its own would make a high load (H1).
+    pub is_lane_busy: bool,
 }
 
-codec_of_fields!(Appointment { holders, site, takes_manifests });
+codec_of_fields!(Appointment { holders, site, takes_manifests, is_lane_busy });
 
 /// How far the committee is, as far as one member can prove it.
 #[derive(Clone, Debug, PartialEq, Eq)]

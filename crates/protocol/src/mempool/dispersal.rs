@@ -40,6 +40,8 @@ impl Dispersal {
         takers: MemberSet,
         left_out: MemberSet,
     ) {
+        let busy_mbit = cx.tuning.high_rate_mbit().div_ceil(cx.committee.quorum() as u64);
+        cx.manifest_mode.on_sent(bundle.load().bytes, busy_mbit, cx.clock.now_ms);
         if !takers.is_empty() {
             self.spreads.insert(bundle.name().cursor, Spread::Partly(takers));
             let to = Recipient::only(takers.difference(left_out));

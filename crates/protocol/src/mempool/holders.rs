@@ -131,12 +131,19 @@ impl Holders {
 
     /// Appoints the lane's holders, which are everyone if it `needs_all`, and announces any change.
     pub fn appoint(&mut self, cx: &mut Context, needs_all: bool) {
-        let takes_manifests = cx.takes_manifests();
+        let is_busy = |lane: &MemberId| {
+            self.members[lane.index()].appointment.as_ref().is_some_and(|it| it.is_lane_busy)
+        };
+        if cx.responsive().iter().filter(is_busy).count() >= cx.committee.quorum() {
+            cx.manifest_mode.on_busy_quorum(cx.clock.now_ms);
+        }
+        let (takes_manifests, is_lane_busy) =
+            (cx.takes_manifests(), cx.manifest_mode.is_lane_busy(cx.clock.now_ms));
         let holders = match takes_manifests && !needs_all {
             true => self.choose(cx),
             false => Vec::new(),
         };
-        let own = Appointment { holders, site: own_site(cx), takes_manifests };
+        let own = Appointment { holders, site: own_site(cx), takes_manifests, is_lane_busy };
         let has_changed = self.members[cx.me.index()].appointment.as_ref() != Some(&own);
         if self.repeats.due(&cx.clock, REPEAT_MS) || has_changed {
             self.on_appointment(cx.me, own.clone());

@@ -258,6 +258,7 @@ impl Behavior for FalseAppointments {
                 holders: [me].into_iter().chain(others).collect(),
                 site: MemberId(context.rng.any() as u8),
                 takes_manifests: context.rng.percent(50),
+                is_lane_busy: true,
             };
         }
         Some(sent)

@@ -100,7 +100,7 @@ fn a_member_that_comes_to_need_the_payloads_is_sent_them_once() {
         let peers = peers(member);
         assert_eq!(step(member, 0), [&peers[..5], &peers[5..]]);
         if is_refusing {
-            let word = Appointment { holders: Vec::new(), site: peers[5], takes_manifests: false };
+            let word = Appointment::default();
             member.mempool.on_appointment(&mut member.cx, peers[5], word);
         } else {
             member.cx.peers.frozen.insert(peers[1]);
@@ -130,12 +130,28 @@ fn a_slow_holder_gives_way_to_a_faster_member_unless_that_has_failed() {
 }
 
 #[test]
+fn a_member_takes_manifests_once_a_quorum_of_working_members_have_busy_lanes() {
+    for (busy, frozen, takes_manifests) in [(4, 0, false), (5, 0, true), (5, 1, false)] {
+        let member = &mut member(1);
+        let peers = peers(member);
+        member.cx.manifest_mode = Default::default();
+        member.cx.peers.frozen = peers[..frozen].iter().copied().collect();
+        for &peer in &peers[..busy] {
+            let word = Appointment { is_lane_busy: true, ..Appointment::default() };
+            member.mempool.on_appointment(&mut member.cx, peer, word);
+        }
+        step(member, 0);
+        assert_eq!(member.cx.takes_manifests(), takes_manifests);
+    }
+}
+
+#[test]
 fn a_list_that_no_honest_member_sends_is_refused() {
     let holders = Holders::new(&Fixture::new(SIZE).committee, 0);
     let lists: [&[u8]; 5] = [&[], &[1, 6, 0], &[0, 1], &[1, 2, 2], &[1, 200]];
     let are_taken = lists.map(|list| {
         let list = list.iter().copied().map(MemberId).collect();
-        let word = Appointment { holders: list, site: MemberId(255), takes_manifests: true };
+        let word = Appointment { holders: list, site: MemberId(255), ..Appointment::default() };
         holders.is_well_formed(MemberId(1), &word)
     });
     assert_eq!(are_taken, [true, true, false, false, false]);
