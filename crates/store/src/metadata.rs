@@ -168,12 +168,16 @@ impl BatchMetadata {
         }
     }
 
+    /// The pieces of the data blob that its transactions are, in order. `None` if that is too short.
+    pub fn slices_of(&self, data: &Bytes) -> Option<Vec<Bytes>> {
+        let slice = |span: &Span| data.get(span.start as usize..span.end as usize);
+        self.spans.iter().map(|span| Some(data.slice_ref(slice(span)?))).collect()
+    }
+
     /// Appends the transactions, given the data blob. `None` if it is too short.
-    pub fn write_transactions(&self, data: &[u8], out: &mut Vec<u8>) -> Option<()> {
+    pub fn write_transactions(&self, data: &Bytes, out: &mut Vec<u8>) -> Option<()> {
         out.reserve(data.len());
-        for span in &self.spans {
-            out.extend_from_slice(data.get(span.start as usize..span.end as usize)?);
-        }
+        self.slices_of(data)?.iter().for_each(|slice| out.extend_from_slice(slice));
         Some(())
     }
 

@@ -147,6 +147,13 @@ impl Log {
     }
 
     fn whole_part_numbers(&self, stored: &Stored) -> Result<Vec<u32>, Error> {
+        if let Stored::InLog(CertifiedRef { batch, .. }) = stored
+            && !self.catalog().missing.contains(&batch.info.height)
+            && self.catalog().later_parts.of(batch.info.height).is_empty()
+            && let Some(numbers) = self.held_parts.of(batch)
+        {
+            return Ok(numbers);
+        }
         let Some((_, metadata)) = self.by_parts(stored)? else {
             return Ok(self.whole_parts(stored)?.iter().map(|part| part.number).collect());
         };
@@ -169,21 +176,21 @@ impl Log {
     }
 
     fn in_record(&self, batch: &BatchRef, metadata: &BatchMetadata) -> Result<Held, Error> {
-        let mut bytes = Vec::new();
-        self.transactions(batch, metadata, &mut bytes)?;
-        let (mut rest, mut parts) = (Bytes::from(bytes), Vec::new());
+        let outside = || self.damaged("a part reaches outside its batch");
+        let data = if batch.info.count == 0 { Bytes::new() } else { self.blob(batch.data)? };
+        let mut rest = metadata.slices_of(&data).ok_or_else(outside)?;
+        let mut parts = Vec::new();
         for (number, StoredPart { whole, .. }) in metadata.parts().iter().enumerate().rev() {
             let part = whole.as_ref().map(|whole| {
-                let start = rest.len().checked_sub(whole.bytes as usize);
-                let start =
-                    start.ok_or_else(|| self.damaged("a part reaches outside its batch"))?;
+                let transactions =
+                    take_last(&mut rest, whole.bytes as usize).ok_or_else(outside)?;
                 let (number, front) = (number as u32, whole.front.clone());
-                Ok::<_, Error>(WholePart { number, front, transactions: rest.split_off(start) })
+                Ok::<_, Error>(WholePart { number, front, transactions })
             });
             parts.push(part.transpose()?);
         }
         parts.reverse();
-        Ok(Held { leading: rest, parts })
+        Ok(Held { leading: rest.concat().into(), parts })
     }
 
     fn later_parts(&self, metadata: &BatchMetadata) -> Result<Vec<WholePart>, Error> {
@@ -198,4 +205,17 @@ impl Log {
         }
         Ok(parts)
     }
+}
+
+/// Takes so many bytes off the end of `slices`. It copies them only if they lie in several.
+fn take_last(slices: &mut Vec<Bytes>, mut bytes: usize) -> Option<Bytes> {
+    let mut taken = Vec::new();
+    while bytes > 0 {
+        let last = slices.last_mut()?;
+        taken.push(last.split_off(last.len().saturating_sub(bytes)));
+        bytes -= taken.last()?.len();
+        slices.pop_if(|it| it.is_empty());
+    }
+    taken.reverse();
+    Some(if let [only] = &taken[..] { only.clone() } else { taken.concat().into() })
 }

@@ -394,8 +394,13 @@ fn partial_batches_in_their_bodies_outlast_a_restart_and_get_their_certificates_
         let (batch, height, key) = (batch.uncertified(), batch.header().height, Digest::ZERO);
         let mut parts = vec![Bytes::from_static(b"head")];
         parts.extend(batch.entries.transactions().map(|tx| tx.bytes().clone()));
-        let held = 4..parts.iter().map(Bytes::len).sum();
-        let batch = Record::PartialBatch(batch, Source::Body(key, vec![held]));
+        // A range for each transaction, as if others had been dropped between them.
+        let mut range = 0..parts[0].len();
+        let ranges = parts[1..].iter().map(|part| {
+            range = range.end..range.end + part.len();
+            range.clone()
+        });
+        let batch = Record::PartialBatch(batch, Source::Body(key, ranges.collect()));
         store
             .writer
             .commit(&write(vec![Record::Body(Body { height, key, parts }), batch]))
