@@ -37,7 +37,8 @@ impl Pacemaker {
         self.deputies.drain(..=place);
     }
 
-    /// Whether the view would be given up at once because its leader is down (T7) or frozen (T9).
+    /// Whether the view would be given up at once because its leader is down (T7) or frozen (T9), or
+    /// is a deputy that has only just come back.
     fn is_leader_gone(&self, clock: &Clock, seen: &Observations) -> bool {
         let is_down = || {
             let mut witnesses =
@@ -45,7 +46,13 @@ impl Pacemaker {
             witnesses.insert(self.me);
             seen.down.contains(self.leader) && witnesses.len() > self.committee.max_faulty()
         };
+        // A member that stood aside comes back just when others die (R22), and members hear of that at
+        // different moments. They agree on whether it was down a moment ago.
+        let was_down = || {
+            let witnesses = self.complaints.have_listed(self.leader, clock.now_ms);
+            self.deputy().is_some() && witnesses.len() > self.committee.max_faulty()
+        };
         self.may_skip(clock, seen.down)
-            && (is_down() || self.frozen(clock, seen).contains(self.leader))
+            && (is_down() || was_down() || self.frozen(clock, seen).contains(self.leader))
     }
 }
