@@ -86,10 +86,10 @@ impl Disk {
 
     /// The next owner of an open store must be told what it really holds.
     pub fn check_described_by(&self, told: &Recovered) -> Verdict {
-        // An owed batch may have been made whole since.
+        // A batch may have been made whole since, as it was owed or damaged.
         let is_last = match (&told.certified, self.certified.back()) {
-            (Some(HeldBatch::Partial(told)), Some(held)) if told.is_owed() => {
-                told.certified() == held.certified()
+            (Some(HeldBatch::Partial(told)), Some(HeldBatch::Whole(held))) => {
+                *told.certified() == held.certified
             }
             (told, held) => told.as_ref() == held,
         };
