@@ -205,6 +205,23 @@ impl Behavior for DropDuties {
     }
 }
 
+/// Never claims to have stored or checked the attackers' own lanes, so every block with one lacks claims.
+pub struct OwnLanesUnclaimed;
+
+impl Behavior for OwnLanesUnclaimed {
+    fn on_send(
+        &mut self,
+        context: &mut Context,
+        _: MemberId,
+        mut sent: Message,
+    ) -> Option<Message> {
+        if let Message::Stored(_, lanes) | Message::Claim(_, lanes) = &mut sent {
+            *lanes = lanes.intersection(context.honest);
+        }
+        Some(sent)
+    }
+}
+
 /// Acknowledges every bundle as if it had only the manifest.
 pub struct NeverWhole;
 
