@@ -67,7 +67,7 @@ These twenty decisions still shape the design. The sections after this one list 
 - [176](176-derive-without-changing-the-log.md) Deriving a batch changes nothing, and the commit claims its ids, a shard at a time.
 - [177](177-sign-early-in-the-replica.md) How a member derives ahead and signs early. What that gains in the simulator, what it costs, and why verdicts limit it.
 - [610](610-a-transaction-names-the-one-that-it-follows.md) A transaction may name its predecessor, because an order that is not signed cannot be kept.
-- [700](700-vote-without-the-payload.md) Not built yet: voting and signing without payloads. The model showed that acknowledgements need a lease, that reports must be relayed, and that lanes need no chains.
+- [700](700-vote-without-the-payload.md) Not built, and its model is removed: voting and signing without payloads. The model showed that acknowledgements need a lease, that reports must be relayed, and that lanes need no chains.
 - [800](800-derive-from-manifests.md) A bundle is named by its manifest, and deriving is a third faster. The bundle's version decides the batch's, so the release's blocks keep their headers.
 - [820](820-a-replica-enters-an-epoch-from-any-disk.md) An epoch ends with an empty batch, and a replica enters the next from any disk. The variants that fork or stall.
 - [2421](2421-a-slow-leader-hands-over.md) A slow leader hands over, by its own measure or when f+1 members ask. One late member no longer stretches any interval.

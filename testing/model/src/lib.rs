@@ -2,8 +2,7 @@
 //!
 //! [`voting`] asks whether two conflicting blocks can commit, or be certified early. [`evidence`]
 //! asks whether an honest member can be blamed when they do. [`segments`] takes agreement as
-//! settled, and asks whether forcing can contradict a certificate. [`lanes`] asks whether
-//! members can vote for bundles that they lack, which they do not do yet. [`closing`] and [`entering`]
+//! settled, and asks whether forcing can contradict a certificate. [`closing`] and [`entering`]
 //! ask whether a change of committee can fork or stall. Each lists its rules and can
 //! leave any out, so the tests show which rules safety needs, and that the checks can fail.
 //!
@@ -13,7 +12,6 @@
 pub mod closing;
 pub mod entering;
 pub mod evidence;
-pub mod lanes;
 pub mod segments;
 mod signer;
 pub mod voting;

@@ -7,7 +7,6 @@ use larkspur_model::{
     closing::Closing,
     entering::Entering,
     evidence::Blame,
-    lanes::Lanes,
     segments::Segments,
     voting::{Starts, Voting},
 };
@@ -32,8 +31,6 @@ enum Model {
     Evidence(Blame),
     /// The segment rules, with forcing.
     Segments(Segments),
-    /// Planned rules for voting without payloads, with lost disks in turn.
-    Lanes(Lanes),
     /// The rules that close an epoch, with a Byzantine leader.
     Closing(Closing),
     /// The rules for entering the next, with crashes and a lost disk.
@@ -47,7 +44,6 @@ fn main() -> ExitCode {
         Model::Starts(starts) => starts.explore(threads),
         Model::Evidence(blame) => blame.explore(threads),
         Model::Segments(segments) => segments.explore(threads),
-        Model::Lanes(lanes) => lanes.explore(threads),
         Model::Closing(closing) => closing.explore(threads),
         Model::Entering(entering) => entering.explore(threads),
     };

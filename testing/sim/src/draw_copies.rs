@@ -27,6 +27,7 @@ impl Scenario {
             Self::ALL_ATTACKS_SEEDS,
             Self::ORDERED_SEEDS,
             Self::ON_CHAIN_SEEDS,
+            Self::LOADED_SEEDS,
         ];
         let rng = &mut Rng::new(Self::COPIES_SEEDS.start + nth);
         let size = rng.one_of(&[5, 7, 7, 7, 7, 7, 10, 10, 10, 13]);
