@@ -44,6 +44,7 @@ pub enum Conduct {
 }
 
 struct Taken {
+    /// When it left its member.
     at_ms: u64,
     session: u64,
     number: u64,
@@ -94,6 +95,8 @@ pub struct Model {
     pub consensus_ms: u64,
     /// These members' transactions take this many times as long.
     pub slower: (Vec<usize>, u64),
+    /// These members' uplinks carry only so many of this client's transactions in a millisecond.
+    pub narrow: (Vec<usize>, f64),
     /// These members do nothing for now, and lose nothing.
     pub paused: Vec<usize>,
     /// The client's own link, if that is narrow.
@@ -119,6 +122,8 @@ pub struct Model {
     template: Arc<CertifiedHeader>,
     lanes: [VecDeque<Taken>; MEMBERS],
     next_lane: usize,
+    /// When each member's uplink will have carried all that it has taken.
+    sent_on_ms: [f64; MEMBERS],
     /// Each link's session, and the next number on it.
     sessions: [(u64, u64); MEMBERS],
     /// When each member last sent anything but a pong.
@@ -139,6 +144,7 @@ impl Model {
             lane_limit: usize::MAX,
             consensus_ms: 140,
             slower: (Vec::new(), 1),
+            narrow: (Vec::new(), f64::INFINITY),
             paused: Vec::new(),
             uplink: None,
             sent: [0; MEMBERS],
@@ -156,6 +162,7 @@ impl Model {
             fixture,
             lanes: Default::default(),
             next_lane: 0,
+            sent_on_ms: [0.0; MEMBERS],
             sessions: Default::default(),
             responded_ms: [0; MEMBERS],
             positions: HashMap::new(),
@@ -266,7 +273,15 @@ impl Model {
         }
         for transaction in arrived {
             let (id, after) = (*transaction.id(), transaction.after());
-            let taken = Taken { at_ms, session, number: self.sessions[member].1, id, after };
+            let takes_ms = if self.narrow.0.contains(&member) { 1.0 / self.narrow.1 } else { 0.0 };
+            self.sent_on_ms[member] = self.sent_on_ms[member].max(at_ms as f64) + takes_ms;
+            let taken = Taken {
+                at_ms: self.sent_on_ms[member] as u64,
+                session,
+                number: self.sessions[member].1,
+                id,
+                after,
+            };
             self.sessions[member].1 += 1;
             self.sent[member] += 1;
             match conduct {

@@ -65,6 +65,20 @@ fn a_heavy_client_leaves_members_that_take_twice_as_long_and_returns_when_they_r
     assert!(model.sent[0] - before[0] > (model.sent[8] - before[8]) * 9 / 10, "{:?}", model.sent);
 }
 
+/// An equal share would be four times what these two can carry.
+#[test]
+fn a_heavy_client_keeps_narrow_uplinks_busy_and_below_their_limit() {
+    let mut model = Model::new();
+    (model.consensus_ms, model.narrow) = (220, (vec![0, 4], 1.5));
+    model.run(3_000, 7 * PER_MS);
+    for second in 3..16 {
+        let before = model.sent[0];
+        model.run(1_000, 7 * PER_MS);
+        let (sent, p99_ms) = (model.sent[0] - before, model.wait_ms(model.now_ms - 1_000, 0.99));
+        assert!((700..1_600).contains(&sent) && p99_ms < 300, "{sent}, {p99_ms} ms at {second} s");
+    }
+}
+
 /// Fails the worst ten members under load, and gives the 5 s window that holds the damage.
 fn lose_ten(conduct: Conduct, stall_ms: u64) -> (Model, u64) {
     let mut model = Model::new();
