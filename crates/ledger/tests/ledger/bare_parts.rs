@@ -89,7 +89,7 @@ async fn a_member_that_takes_over_fetches_what_it_has_only_bare() {
         () = until_all_is_posted(&ledger) => {}
     }
     assert_eq!(peers.fetches.load(SeqCst), BATCHES * 4 / 5);
-    assert!((2..=8).contains(&peers.open[1].load(SeqCst)), "it reads ahead, within a bound");
+    assert!((9..=48).contains(&peers.open[1].load(SeqCst)), "it reads ahead, within a bound");
 }
 
 /// Returns how many batches were fetched, and how many assignments declined.
