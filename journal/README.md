@@ -170,6 +170,8 @@ These twenty decisions still shape the design. The sections after this one list 
 ## The base ledger
 
 - [2700](2700-the-ledgers-signatures-carry-their-succession.md) The ledger replaces its key alone, also by ML-DSA, and a change of committee then retires the old one.
+- [2900](2900-certificates-of-ml-dsa.md) Certificates can be lists of ML-DSA signatures, for up to 50 members. An archive keeps one for a chunk, and feeds one for each batch.
+- [2901](2901-shares-leave-the-replica-unsigned.md) A remote signer makes a share after its sync, and the ledger waits for its own.
 - [650](650-an-archive-that-nobody-trusts.md) Followers write the log to object storage in chunks of 32 heights, and read each back just before they prune it.
 - [880](880-ethereum-as-the-base-ledger.md) On Ethereum a round is true by the verifier's own node, or under a QC, and the contract's address fixes its code and first state.
 - [860](860-followers-serve-settlement.md) Followers serve the ledger's reads on a second port, and one path for each batch makes settlement proofs in bulk.

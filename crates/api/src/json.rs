@@ -42,7 +42,7 @@ pub struct BatchSummary {
     count: u32,
     /// How many of them the ledger forced.
     forced: u32,
-    /// Its `CertifiedHeader`, in base64.
+    /// Its `CertifiedHeader`, in base64. Beside `batch`, which has that too, one of ML-DSA has no signers.
     #[schema(format = Byte)]
     certified_header: String,
     /// The whole `Batch`, in base64. Only a feed has it, and not with `headers_only`.
@@ -61,7 +61,10 @@ impl BatchSummary {
             first: header.first.to_string(),
             count: header.count,
             forced: header.forced,
-            certified_header: base64(certified),
+            certified_header: match batch {
+                Some(_) => base64(&certified.without_long_certificate()),
+                None => base64(certified),
+            },
             batch: batch.map(|bytes| BASE64_STANDARD.encode(bytes)),
         }
     }

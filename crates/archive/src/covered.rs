@@ -6,8 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use larkspur_chain::Checkpoint;
 use larkspur_proof::{
-    Batch, Certificate, CertifiedHeader, Committees, Header, Height, MemberSet, MultiSignature,
-    Scheme, Voucher,
+    Batch, Certificate, CertifiedHeader, Committees, Header, Height, Scheme, Voucher,
     codec::Codec,
     merkle::{History, Suffix},
 };
@@ -59,12 +58,8 @@ pub fn vouch(rows: &mut [Row], before: &History, known: &Committees) {
 pub fn omit(rows: &[Row]) -> Vec<Row> {
     let mut stored = rows.to_vec();
     for Row { certified, .. } in &mut stored {
-        if certified.certificate.signature.scheme() == Scheme::MlDsa65
-            && covering(rows, certified) == Some(&certified.certificate)
-        {
-            let signature = MultiSignature::MlDsa65(Arc::new([]));
-            Arc::make_mut(certified).certificate =
-                Certificate { signers: MemberSet::default(), signature };
+        if covering(rows, certified) == Some(&certified.certificate) {
+            *certified = certified.without_long_certificate().into();
         }
     }
     stored

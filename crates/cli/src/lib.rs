@@ -79,7 +79,10 @@ pub fn main() -> ExitCode {
     let (prepared, stderr) = match cli.command {
         Command::Member(_)
         | Command::Operator(
-            OperatorCommand::Ledger(_) | OperatorCommand::Follower(_) | OperatorCommand::Watch(_),
+            OperatorCommand::Ledger(_)
+            | OperatorCommand::Signer(_)
+            | OperatorCommand::Follower(_)
+            | OperatorCommand::Watch(_),
         ) => (common::survive_hangups(), Stderr::queued()),
         _ => (Ok(()), Stderr::Direct),
     };

@@ -72,7 +72,11 @@ impl Released {
     fn ledger_config(&self, dir: &str) -> larkspur_ledger::Config {
         larkspur_ledger::Config {
             committee: self.first.clone(),
-            key: larkspur_ledger::load_ledger_key(&self.path("ledger/ledger.key")).unwrap(),
+            key: larkspur_ledger::load_ledger_key(
+                &self.path("ledger/ledger.key"),
+                std::sync::Arc::new(|_| unreachable!()),
+            )
+            .unwrap(),
             dirs: Directories::under(&self.path(dir)),
             round_length: Duration::from_secs(1),
             signing_delay: Duration::ZERO,
@@ -150,7 +154,10 @@ fn each_member_starts_its_replica_in_the_second_epoch_with_the_whole_log(release
             committees: released.known.clone(),
             me,
             tuning: config.tuning,
-            keys: Box::new(Keys { identity: keys.identity(), certifying: keys.certifying() }),
+            keys: Box::new(Keys {
+                identity: keys.identity(),
+                certifying: keys.certifying().unwrap(),
+            }),
             verify: Box::new(Verifier::new(newest.clone(), [0; 32])),
             ids: Box::new(store.ids),
             recovered: store.recovered,

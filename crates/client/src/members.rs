@@ -60,6 +60,8 @@ pub struct MemberStatus {
     pub slow_peers: MemberSet,
     /// The members that were asked to hand over in their latest terms, as they led slowly.
     pub slow_leaders: MemberSet,
+    /// Whether its remote signer makes no shares, so that it counts as faulty.
+    pub is_signer_down: bool,
 }
 
 impl Client {
@@ -103,6 +105,7 @@ impl Client {
             round_trips: trips_ms.map(|(member, ms)| (member, Duration::from_millis(ms))).collect(),
             slow_peers: members(&status.slow_peers),
             slow_leaders: members(&status.slow_leaders),
+            is_signer_down: status.signer_down,
             final_round: self.round_in_status(status.final_round).await?,
             refusing: status.refusing.map(Refusal::from),
         })

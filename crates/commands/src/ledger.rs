@@ -18,8 +18,8 @@ use larkspur_proof::Round;
 use crate::{
     archive,
     common::{
-        Advise, CommitteeArg, Failure, Output, Result, bind, reload_tls_on_hangup,
-        reserve_descriptors, stop_signal,
+        Advise, CommitteeArg, Failure, Output, Result, bind, exit_without_signer,
+        reload_tls_on_hangup, reserve_descriptors, stop_signal,
     },
     follower::parse_retention,
 };
@@ -168,7 +168,7 @@ pub async fn run(args: Args, output: Output) -> Result {
         (Some(Command::NewKey(args)), _) => new_key::run(args, output).await,
         (None, flags) => {
             let flags = flags.context("give --key, --data, --mirror and --listen")?;
-            serve(&args.committee, flags, args.environment).await
+            serve(&args.committee, flags, args.environment, output).await
         }
     }
 }
@@ -183,7 +183,7 @@ async fn restore(args: Restore, output: Output) -> Result {
     let archives = args.archive.iter().map(open).collect::<Result<Vec<_>>>()?;
     let config = Config {
         committee,
-        key: larkspur_ledger::load_ledger_key(&args.key)?,
+        key: larkspur_ledger::load_ledger_key(&args.key, exit_without_signer(output))?,
         dirs,
         // It closes no round of its own.
         round_length: Duration::from_secs(60),
@@ -220,13 +220,18 @@ fn check_archives(urls: &[String], copies: NonZero<usize>) -> Result {
     larkspur_archive::Location::require_distinct(urls).advise("check each --archive")
 }
 
-async fn serve(committee: &CommitteeArg, args: Serve, environment: Environment) -> Result {
+async fn serve(
+    committee: &CommitteeArg,
+    args: Serve,
+    environment: Environment,
+    output: Output,
+) -> Result {
     check_archives(&args.archive, args.archive_copies)?;
     let tls_files = args.tls_certificate.zip(args.tls_key);
     let tls = tls_files.map(|(chain, key)| Tls::from_pem_files(&chain, &key)).transpose()?;
     reload_tls_on_hangup(tls.clone())?;
     let mirror = args.mirror.context("the ledger has no default mirror").advise(NAME_THE_MIRROR)?;
-    let key = larkspur_ledger::load_ledger_key(&args.key)?;
+    let key = larkspur_ledger::load_ledger_key(&args.key, exit_without_signer(output))?;
     let choice = args.disown_once.as_deref();
     let disowned = choice.map(read_disowned).transpose()?.flatten();
     let committee = committee.load()?;

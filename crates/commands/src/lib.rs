@@ -18,6 +18,7 @@ mod receipt;
 mod reconcile;
 mod sender_key;
 mod settle;
+mod signer;
 mod status;
 mod submit;
 mod token;
@@ -81,6 +82,7 @@ impl UserCommand {
 pub enum OperatorCommand {
     Token(token::Args),
     Ledger(ledger::Args),
+    Signer(signer::Args),
     Follower(follower::Args),
     Archive(archive::Args),
     Watch(watch::Args),
@@ -93,6 +95,7 @@ impl OperatorCommand {
         match self {
             Self::Token(args) => token::run(args, output),
             Self::Ledger(args) => ledger::run(args, output),
+            Self::Signer(args) => signer::run(args, output),
             Self::Follower(args) => follower::run(args, output),
             Self::Archive(args) => archive::run(args, output),
             Self::Watch(args) => watch::run(args, output),

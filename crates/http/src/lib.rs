@@ -1,15 +1,16 @@
-//! The HTTP client for Ethereum nodes and object stores. Clippy forbids making one anywhere else.
+//! The HTTP client for Ethereum nodes, object stores and signers. Clippy forbids making one anywhere else.
 
 use std::{
     net::SocketAddr,
     time::{Duration, Instant},
 };
 
-pub use reqwest::{Client, Error};
 use reqwest::{
+    Certificate, ClientBuilder, Identity,
     dns::{Addrs, Name, Resolve, Resolving},
-    redirect,
+    redirect, tls,
 };
+pub use reqwest::{Client, Error};
 
 /// Enough for a lost query to be sent again.
 const LOOK_UP_TIMEOUT: Duration = Duration::from_secs(8);
@@ -19,9 +20,30 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 /// A client for URLs with this scheme, `http` or `https`. `timeout` is for a whole request.
 ///
 /// It follows no redirect and uses no proxy, so it reaches only the server that an operator has named.
-#[expect(clippy::disallowed_methods, reason = "this is the one place")]
 pub fn client(scheme: &str, timeout: Duration) -> Result<Client, Error> {
-    let builder = Client::builder()
+    let builder = builder(timeout);
+    // Plain HTTP must work on a system that has no trusted roots.
+    if scheme == "http" { builder.tls_certs_only([]) } else { builder.https_only(true) }.build()
+}
+
+/// The same for mutual TLS 1.3. It trusts only `authorities`, and `identity` is its own certificates and
+/// key. Both are in PEM.
+pub fn mutual_client(
+    authorities: &[u8],
+    identity: &[u8],
+    timeout: Duration,
+) -> Result<Client, Error> {
+    builder(timeout)
+        .https_only(true)
+        .tls_version_min(tls::Version::TLS_1_3)
+        .tls_certs_only(Certificate::from_pem_bundle(authorities)?)
+        .identity(Identity::from_pem(identity)?)
+        .build()
+}
+
+#[expect(clippy::disallowed_methods, reason = "this is the one place")]
+fn builder(timeout: Duration) -> ClientBuilder {
+    Client::builder()
         .user_agent(concat!("larkspur/", env!("CARGO_PKG_VERSION")))
         .timeout(timeout)
         .connect_timeout(CONNECT_TIMEOUT)
@@ -29,9 +51,7 @@ pub fn client(scheme: &str, timeout: Duration) -> Result<Client, Error> {
         .no_proxy()
         // In HTTP/2 a timeout ends only its own stream, and a stalled connection stays in use.
         .http1_only()
-        .dns_resolver(Names { made_at: Instant::now(), timeout });
-    // Plain HTTP must work on a system that has no trusted roots.
-    if scheme == "http" { builder.tls_certs_only([]) } else { builder.https_only(true) }.build()
+        .dns_resolver(Names { made_at: Instant::now(), timeout })
 }
 
 /// The library's own look-ups would block threads that a node's disk and peers need.

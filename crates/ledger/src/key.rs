@@ -7,57 +7,83 @@ use hex::FromHex;
 use larkspur_proof::{
     LedgerKey, LedgerSecret, NetworkId, PublicKey, Scheme, SecretKey, Succession,
 };
+use larkspur_signer::{RemoteKey, Stop};
 use larkspur_store::key_file::{self, KeysError};
 use serde::{Deserialize, Serialize};
 
+const UNFIT: larkspur_proof::Error =
+    larkspur_proof::Error::Malformed("the signer's key is not one for a ledger");
+
+/// What a key file has, unless it is that of a first key of Ed25519.
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-struct SuccessorFile {
+pub struct KeyFile {
     scheme: Scheme,
+    /// With a signer, this is not the key's, and only names the run note.
     #[serde(with = "hex")]
     seed: [u8; 32],
+    #[serde(skip_serializing_if = "Option::is_none")]
+    signer: Option<RemoteKey>,
     successions: Vec<Succession>,
 }
 
-/// A fresh key that the ledger's present one has appointed.
-pub struct Successor {
-    /// The key.
-    pub secret: LedgerSecret,
-    seed: [u8; 32],
-}
+impl KeyFile {
+    /// A fresh key, which follows no other yet.
+    pub fn generate(scheme: Scheme) -> Self {
+        Self { scheme, seed: rand::random(), signer: None, successions: Vec::new() }
+    }
 
-impl Successor {
-    /// It fails if a key of `scheme` may not follow `old`.
-    pub fn generate(
+    /// The same for a key that a remote signer has. It fails unless that signs with it.
+    pub fn at_signer(key: RemoteKey) -> Result<Self, larkspur_signer::Error> {
+        let fresh = Self::generate(key.try_as_ledger()?.scheme());
+        Ok(Self { signer: Some(key), ..fresh })
+    }
+
+    /// Has `old` appoint it. It fails if a key of its scheme may not follow that.
+    pub fn follow(
+        &mut self,
         old: &LedgerSecret,
         network: NetworkId,
-        scheme: Scheme,
-    ) -> Result<Self, larkspur_proof::Error> {
-        let seed = rand::random();
-        Ok(Self { secret: old.successor(network, scheme, &seed)?, seed })
+        stop: Stop,
+    ) -> Result<(), larkspur_proof::Error> {
+        self.successions = old.appoint(network, self.secret(stop)?)?.successions().to_vec();
+        Ok(())
+    }
+
+    /// The key. If it is at a signer that refuses, or is gone for 20 s, a signature calls `stop` (H13).
+    pub fn secret(&self, stop: Stop) -> Result<LedgerSecret, larkspur_proof::Error> {
+        let (seed, successions) = (self.seed, self.successions.clone());
+        let Some(remote) = &self.signer else {
+            return LedgerSecret::new(self.scheme, &seed, successions);
+        };
+        remote.ledger_secret(seed, successions, stop).map_err(|_| UNFIT)
+    }
+
+    /// The public half.
+    pub fn public(&self) -> Result<LedgerKey, larkspur_proof::Error> {
+        match &self.signer {
+            Some(remote) => remote.ledger_key().map_err(|_| UNFIT),
+            None => Ok(LedgerSecret::new(self.scheme, &self.seed, Vec::new())?.public()),
+        }
     }
 
     /// Writes it to a new file that only its owner can read. It never replaces one.
     pub fn save(&self, path: &Path) -> Result<(), KeysError> {
-        let (scheme, successions) =
-            (self.secret.public().scheme(), self.secret.successions().to_vec());
-        let file =
-            serde_json::to_string_pretty(&SuccessorFile { scheme, seed: self.seed, successions });
-        key_file::create(path, &(file.expect("it is JSON") + "\n"))
+        // Release 0.2.0 reads only this form.
+        if self.scheme == Scheme::Ed25519 && self.signer.is_none() && self.successions.is_empty() {
+            return key_file::create(path, &(hex::encode(self.seed) + "\n"));
+        }
+        key_file::create(path, &(serde_json::to_string_pretty(self).expect("it is JSON") + "\n"))
     }
 }
 
-/// Reads the ledger's key file, of either form.
-pub fn load_ledger_key(path: &Path) -> Result<LedgerSecret, KeysError> {
+/// Reads the ledger's key file, of either form. For `stop`, see [`KeyFile::secret`].
+pub fn load_ledger_key(path: &Path, stop: Stop) -> Result<LedgerSecret, KeysError> {
     let text = key_file::read(path)?;
     let first =
         <[u8; 32]>::from_hex(text.trim_ascii()).ok().map(|seed| SecretKey::from_seed(&seed).into());
     // The parser's own error could quote the secret.
-    let later = || {
-        let SuccessorFile { scheme, seed, successions } =
-            serde_json::from_slice(text.as_ref()).ok()?;
-        LedgerSecret::new(scheme, &seed, successions).ok()
-    };
+    let later = || serde_json::from_slice::<KeyFile>(&text).ok()?.secret(stop).ok();
     let expected = "a key file of `larkspur setup ledger` or `larkspur ledger new-key`";
     first.or_else(later).ok_or_else(|| KeysError::Malformed(path.into(), expected))
 }
@@ -67,17 +93,6 @@ pub fn generate_key(path: &Path) -> Result<PublicKey, KeysError> {
     let seed: [u8; 32] = rand::random();
     key_file::create(path, &(hex::encode(seed) + "\n"))?;
     Ok(SecretKey::from_seed(&seed).public())
-}
-
-/// The same for a network's first key of the ledger, in either scheme.
-pub fn generate_ledger_key(path: &Path, scheme: Scheme) -> Result<LedgerKey, KeysError> {
-    let seed = rand::random();
-    match LedgerSecret::new(scheme, &seed, Vec::new()).ok().filter(LedgerSecret::signs_long) {
-        Some(secret) => {
-            Successor { secret: secret.clone(), seed }.save(path).map(|()| secret.public())
-        }
-        None => generate_key(path).map(LedgerKey::from),
-    }
 }
 
 /// Reads a key file, unless every user can.

@@ -8,8 +8,10 @@ use std::{
 };
 
 use larkspur_proof::{
-    CertifyingSecret, Committee, MemberEntry, MemberId, PublicKey, Scheme, SecretKey,
+    CertifyingKey, CertifyingSecret, Committee, Digest, MemberEntry, MemberId, PublicKey, Scheme,
+    SecretKey, Share,
 };
+use larkspur_signer::{Certifier, RemoteKey};
 use larkspur_store::key_file::{self, KeysError};
 use serde::{Deserialize, Serialize};
 
@@ -20,23 +22,64 @@ use crate::{
 
 /// A member's secrets. It has no `Debug`, so that it cannot end up in a log.
 #[derive(Clone, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
+#[serde(try_from = "KeyFile", into = "KeyFile")]
 pub struct Keys {
-    #[serde(with = "hex")]
     identity_seed: [u8; 32],
-    #[serde(with = "hex")]
-    certifying_seed: [u8; 32],
-    /// Absent for BLS, so that release 0.2.0 reads the file.
-    certifying_scheme: Option<LaterScheme>,
+    certifying: Certifying,
     /// If these keys replace others: the identity key that the member had at first.
     first_identity: Option<PublicKey>,
 }
 
-/// The schemes of certifying keys that came after BLS.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-enum LaterScheme {
-    #[serde(rename = "ml-dsa-65")]
-    MlDsa65,
+#[derive(Clone)]
+enum Certifying {
+    Here { seed: [u8; 32], secret: CertifyingSecret },
+    AtSigner(Certifier),
+}
+
+/// It has either `certifying_seed` or `signer`.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct KeyFile {
+    identity_seed: Seed,
+    certifying_seed: Option<Seed>,
+    /// Absent for BLS, so that release 0.2.0 reads the file.
+    certifying_scheme: Option<Scheme>,
+    first_identity: Option<PublicKey>,
+    signer: Option<RemoteKey>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(transparent)]
+struct Seed(#[serde(with = "hex")] [u8; 32]);
+
+impl TryFrom<KeyFile> for Keys {
+    type Error = &'static str;
+
+    fn try_from(file: KeyFile) -> Result<Self, Self::Error> {
+        let certifying = match (file.certifying_seed, file.certifying_scheme, file.signer) {
+            (Some(Seed(seed)), scheme, None) => {
+                let secret = CertifyingSecret::of_scheme(scheme.unwrap_or(Scheme::Bls), &seed);
+                secret.ok().map(|secret| Certifying::Here { seed, secret })
+            }
+            (None, None, Some(remote)) => remote.certifier().ok().map(Certifying::AtSigner),
+            _ => None,
+        };
+        let (identity_seed, first_identity) = (file.identity_seed.0, file.first_identity);
+        let certifying = certifying.ok_or("it does not have one certifying key")?;
+        Ok(Self { identity_seed, certifying, first_identity })
+    }
+}
+
+impl From<Keys> for KeyFile {
+    fn from(keys: Keys) -> Self {
+        let scheme = Some(keys.scheme()).filter(|&it| it != Scheme::Bls);
+        let (certifying_seed, certifying_scheme, signer) = match keys.certifying {
+            Certifying::Here { seed, .. } => (Some(Seed(seed)), scheme, None),
+            Certifying::AtSigner(certifier) => (None, None, Some(certifier.remote().clone())),
+        };
+        let (identity_seed, first_identity) = (Seed(keys.identity_seed), keys.first_identity);
+        Self { identity_seed, certifying_seed, certifying_scheme, first_identity, signer }
+    }
 }
 
 /// A member's number in one committee, and the keys that it has there.
@@ -116,19 +159,29 @@ impl Keys {
 
     /// The keys for two secret random seeds.
     pub fn from_seeds(identity_seed: [u8; 32], certifying_seed: [u8; 32]) -> Self {
-        Self { identity_seed, certifying_seed, certifying_scheme: None, first_identity: None }
+        let secret = CertifyingSecret::from_seed(&certifying_seed);
+        let certifying = Certifying::Here { seed: certifying_seed, secret };
+        Self { identity_seed, certifying, first_identity: None }
     }
 
-    /// The keys of the same seeds, which certify with ML-DSA-65 if `scheme` is that, and otherwise with BLS.
+    /// The keys of the same seeds, which certify in this scheme. It panics unless that is `bls` or `ml-dsa-65`.
     #[must_use]
-    pub fn in_scheme(self, scheme: Scheme) -> Self {
-        let certifying_scheme = (scheme == Scheme::MlDsa65).then_some(LaterScheme::MlDsa65);
-        Self { certifying_scheme, ..self }
+    pub fn in_scheme(mut self, scheme: Scheme) -> Self {
+        if let Certifying::Here { seed, secret } = &mut self.certifying {
+            *secret = CertifyingSecret::of_scheme(scheme, seed).expect("it is one of the two");
+        }
+        self
+    }
+
+    /// The same identity, which certifies with a remote signer's key if one is given.
+    #[must_use]
+    pub fn at_signer(self, signer: Option<Certifier>) -> Self {
+        Self { certifying: signer.map_or(self.certifying, Certifying::AtSigner), ..self }
     }
 
     /// The scheme of the certifying key.
     pub fn scheme(&self) -> Scheme {
-        self.certifying_scheme.map_or(Scheme::Bls, |LaterScheme::MlDsa65| Scheme::MlDsa65)
+        self.certifying_key().scheme()
     }
 
     /// Fresh keys for the same member, which open the same data.
@@ -196,10 +249,32 @@ impl Keys {
         SecretKey::from_seed(&self.identity_seed)
     }
 
-    /// Signs headers.
-    pub fn certifying(&self) -> CertifyingSecret {
-        CertifyingSecret::of_scheme(self.scheme(), &self.certifying_seed)
-            .expect("it is one of the two")
+    /// Signs headers, unless that key is at a remote signer.
+    pub fn certifying(&self) -> Option<CertifyingSecret> {
+        let Certifying::Here { secret, .. } = &self.certifying else { return None };
+        Some(secret.clone())
+    }
+
+    /// That remote signer.
+    pub fn signer(&self) -> Option<&Certifier> {
+        let Certifying::AtSigner(certifier) = &self.certifying else { return None };
+        Some(certifier)
+    }
+
+    /// The public half of the certifying key.
+    pub fn certifying_key(&self) -> CertifyingKey {
+        match &self.certifying {
+            Certifying::Here { secret, .. } => secret.public(),
+            Certifying::AtSigner(certifier) => certifier.key().clone(),
+        }
+    }
+
+    /// A share over a header's message, wherever the key is. No rule of the protocol guards this.
+    pub async fn share(&self, message: &Digest) -> Result<Share, larkspur_signer::Error> {
+        match &self.certifying {
+            Certifying::Here { secret, .. } => Ok(secret.share(message)),
+            Certifying::AtSigner(certifier) => certifier.share(message).await,
+        }
     }
 
     /// What the operator publishes for the committee file.
@@ -209,12 +284,15 @@ impl Keys {
         peer_address: impl Into<String>,
         url: impl Into<String>,
     ) -> MemberEntry {
-        let certifying = self.certifying();
+        let possession = match &self.certifying {
+            Certifying::Here { secret, .. } => secret.prove_possession(),
+            Certifying::AtSigner(certifier) => certifier.possession(),
+        };
         MemberEntry {
             name: name.into(),
             identity_key: self.identity().public(),
-            certifying_key: certifying.public(),
-            possession: certifying.prove_possession(),
+            certifying_key: self.certifying_key(),
+            possession,
             peer_address: peer_address.into(),
             url: url.into(),
         }
@@ -222,7 +300,7 @@ impl Keys {
 
     /// The member that has both of these keys, if the committee has one.
     pub fn member_in(&self, committee: &Committee) -> Option<MemberId> {
-        let ours = (self.identity().public(), self.certifying().public());
+        let ours = (self.identity().public(), self.certifying_key());
         let is_ours =
             |entry: &MemberEntry| (entry.identity_key, entry.certifying_key.clone()) == ours;
         committee.ids().find(|&id| committee.member(id).is_some_and(is_ours))

@@ -27,6 +27,7 @@ mod progress;
 mod pruning;
 mod readiness;
 mod reload;
+mod remote_shares;
 mod run;
 mod serving;
 mod sizing;

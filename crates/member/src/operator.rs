@@ -35,6 +35,9 @@ pub enum SignError {
     /// The ledger could not go on after the plan.
     #[error(transparent)]
     Ledger(#[from] LedgerError),
+    /// The key that the member would have in the next committee cannot sign.
+    #[error("your member could not certify in the next committee")]
+    Signer(#[from] larkspur_signer::Error),
     /// There is nothing to sign.
     #[error("your keys belong to no member of the current committee, or of the next")]
     NoSeat,
@@ -135,6 +138,9 @@ pub async fn sign(
         plan.approve(current, &seat.keys.identity())?;
     }
     let Some(seat) = new_seat else { return old_seat.map(|_| plan).ok_or(SignError::NoSeat) };
+    if let Some(signer) = seat.keys.signer() {
+        signer.try_out().await?;
+    }
     plan.accept(current, &seat.keys.identity(), 0)?;
     let mut member = OperatorClient::new(admin_port(config).await?);
     let nonce = answer(member.prepare(request(&plan))).await?.nonce;

@@ -79,6 +79,8 @@ pub struct Status {
     pub is_quorum_recovering: bool,
     /// Whether it neither proposes nor votes, as its time is far ahead of the ledger's (T5).
     pub is_clock_disputed: bool,
+    /// Whether the last call to its remote signer failed (H12).
+    pub is_signer_down: bool,
     /// Whether it has less than `min_free_disk_mib` free.
     pub is_disk_full: bool,
     /// What it has been waiting for without progress, and whom it has asked.
@@ -122,6 +124,7 @@ impl Status {
             waits_for_ledger: false,
             is_quorum_recovering: false,
             is_clock_disputed: false,
+            is_signer_down: false,
             is_disk_full: false,
             stall: None,
             awaited_height: Height(0),
@@ -200,6 +203,7 @@ impl Status {
             Role::Standby(Standby::Behind) => Some(Code::CatchingUp.name()),
             Role::Standby(Standby::Level) => Some("standby"),
             Role::Seated(_) if self.is_quorum_recovering => Some("quorum_lost"),
+            Role::Seated(_) if self.is_signer_down => Some("signer_down"),
             Role::Seated(_) if self.waits_for_ledger && self.refusing == Some(Code::CatchingUp) => {
                 Some("waiting_for_ledger")
             }

@@ -153,6 +153,17 @@ impl CertifiedHeader {
     /// How far log time may be ahead of a verifier's clock.
     pub const MAX_CLOCK_ERROR_MS: u64 = 300_000;
 
+    /// The same with no signers, if its certificate is of ML-DSA. It then never verifies, and is for
+    /// a reader that has the certificate already, or something else that covers the header.
+    #[must_use]
+    pub fn without_long_certificate(&self) -> Self {
+        let mut short = self.clone();
+        if let MultiSignature::MlDsa65(shares) = &mut short.certificate.signature {
+            (*shares, short.certificate.signers) = (Arc::new([]), MemberSet::default());
+        }
+        short
+    }
+
     /// Checks that `committee` certified the header.
     pub fn verify(&self, committee: &Committee) -> Result<(), Error> {
         self.certificate.verify(committee, CertificateKind::Final, self.signed_header(committee)?)

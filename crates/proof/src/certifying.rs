@@ -53,6 +53,31 @@ impl CertifyingKey {
         }
     }
 
+    /// What a remote signer must sign with this key, to make a share over `message`.
+    pub fn bytes_to_sign(&self, message: &Digest) -> Vec<u8> {
+        match self {
+            Self::Bls(_) => message.0.to_vec(),
+            Self::MlDsa65(_) => SHARE_DOMAIN.tag(&message.0),
+        }
+    }
+
+    /// The share that such a signature is, if it verifies. One of BLS is a compressed point.
+    pub fn share_from(&self, message: &Digest, signature: &[u8]) -> Option<Share> {
+        let signed = self.bytes_to_sign(message);
+        match self {
+            Self::Bls(key) => {
+                let (key, point) =
+                    (bls::PublicKey::uncompress(key).ok()?, signature.try_into().ok()?);
+                let share = MultiSignature::Bls(point).uncompressed()?;
+                is_by(&point, &key, SIGNATURE_SUITE, &signed).then_some(Share::Bls(share))
+            }
+            Self::MlDsa65(key) => {
+                let share = Share::MlDsa65(Arc::new(signature.try_into().ok()?));
+                ml_dsa::verify(key, &signed, signature).then_some(share)
+            }
+        }
+    }
+
     /// Both coordinates, as a contract takes them. `None` if it is not a point of the curve.
     pub fn uncompressed(&self) -> Option<[u8; 192]> {
         Some(bls::PublicKey::uncompress(self.bytes()).ok()?.serialize())

@@ -46,8 +46,12 @@ impl PublicKey {
     /// Whether this key signed `message` as a message of the given kind.
     #[must_use]
     pub fn verify(&self, domain: Domain, message: &[u8], signature: &Signature) -> bool {
+        self.verify_bytes(&domain.tag(message), signature)
+    }
+
+    pub(crate) fn verify_bytes(&self, tagged: &[u8], signature: &Signature) -> bool {
         ed25519_zebra::VerificationKey::try_from(self.0)
-            .and_then(|key| key.verify(&signature.0.into(), &domain.tag(message)))
+            .and_then(|key| key.verify(&signature.0.into(), tagged))
             .is_ok()
     }
 
@@ -78,6 +82,10 @@ impl SecretKey {
 
     /// Signs `message` as a message of the given kind.
     pub fn sign(&self, domain: Domain, message: &[u8]) -> Signature {
-        Signature(self.0.sign(&domain.tag(message)).to_bytes())
+        self.sign_bytes(&domain.tag(message))
+    }
+
+    pub(crate) fn sign_bytes(&self, tagged: &[u8]) -> Signature {
+        Signature(self.0.sign(tagged).to_bytes())
     }
 }

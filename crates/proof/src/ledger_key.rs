@@ -50,11 +50,16 @@ impl LedgerKey {
 
     /// The key alone decides the scheme, so a signature of another never verifies.
     pub(crate) fn verify(&self, domain: Domain, message: &[u8], signature: &[u8]) -> bool {
+        self.verify_bytes(&domain.tag(message), signature)
+    }
+
+    /// Whether this key has signed a message that has its tag already.
+    pub fn verify_bytes(&self, tagged: &[u8], signature: &[u8]) -> bool {
         match self {
             Self::Ed25519(key) => {
-                signature.try_into().is_ok_and(|it| key.verify(domain, message, &Signature(it)))
+                signature.try_into().is_ok_and(|it| key.verify_bytes(tagged, &Signature(it)))
             }
-            Self::MlDsa65(key) => ml_dsa::verify(key, &domain.tag(message), signature),
+            Self::MlDsa65(key) => ml_dsa::verify(key, tagged, signature),
         }
     }
 }
@@ -99,11 +104,15 @@ impl FromStr for LedgerKey {
 
 serde_as_text!(LedgerKey);
 
+/// Signs a tagged message with a key that is not in this process.
+pub type SignElsewhere = Arc<dyn Fn(&[u8]) -> Bytes + Send + Sync>;
+
 /// The secret of a [`LedgerKey`].
 #[derive(Clone)]
 pub(crate) enum Secret {
     Ed25519(Box<SecretKey>),
     MlDsa65 { key: ml_dsa::Secret, seed: [u8; 32] },
+    Elsewhere { key: LedgerKey, sign: SignElsewhere, seed: [u8; 32] },
 }
 
 impl Secret {
@@ -123,20 +132,36 @@ impl Secret {
         match self {
             Self::Ed25519(key) => key.public().into(),
             Self::MlDsa65 { key, .. } => LedgerKey::MlDsa65(key.public()),
+            Self::Elsewhere { key, .. } => key.clone(),
+        }
+    }
+
+    pub(crate) fn scheme(&self) -> Scheme {
+        match self {
+            Self::Ed25519(_) => Scheme::Ed25519,
+            Self::MlDsa65 { .. } => Scheme::MlDsa65,
+            Self::Elsewhere { key, .. } => key.scheme(),
         }
     }
 
     pub(crate) fn sign(&self, domain: Domain, message: &[u8]) -> Bytes {
+        self.sign_bytes(&domain.tag(message))
+    }
+
+    pub(crate) fn sign_bytes(&self, tagged: &[u8]) -> Bytes {
         match self {
-            Self::Ed25519(key) => key.sign(domain, message).0.to_vec().into(),
-            Self::MlDsa65 { key, .. } => key.sign(&domain.tag(message)).to_vec().into(),
+            Self::Ed25519(key) => key.sign_bytes(tagged).0.to_vec().into(),
+            Self::MlDsa65 { key, .. } => key.sign(tagged).to_vec().into(),
+            Self::Elsewhere { sign, .. } => sign(tagged),
         }
     }
 
     pub(crate) fn keyed_hash(&self, domain: Domain, message: &[u8]) -> Digest {
         match self {
             Self::Ed25519(key) => domain.hash(&key.sign(domain, message).0),
-            Self::MlDsa65 { seed, .. } => domain.hash(&[seed, message].concat()),
+            Self::MlDsa65 { seed, .. } | Self::Elsewhere { seed, .. } => {
+                domain.hash(&[seed, message].concat())
+            }
         }
     }
 }

@@ -13,7 +13,7 @@ use crate::{
     SecretKey, Signature, TxId,
     codec::{Codec, serde_as_text},
     codec_of_fields,
-    ledger_key::Secret,
+    ledger_key::{Secret, SignElsewhere},
 };
 
 const APPOINTMENT_DOMAIN: Domain = Domain::new("larkspur/succession/v1");
@@ -42,6 +42,11 @@ pub struct Succession {
 codec_of_fields!(Succession { number, key, appointment, acceptance });
 
 impl Succession {
+    /// Whether a key that signs this tagged message hands over to another (H1).
+    pub fn is_appointment(tagged: &[u8]) -> bool {
+        tagged.starts_with(&APPOINTMENT_DOMAIN.tag(&[]))
+    }
+
     fn message(network: NetworkId, number: u32, keys: [&LedgerKey; 2]) -> Vec<u8> {
         let mut message = [&network.0[..], &number.to_be_bytes()].concat();
         for key in keys {
@@ -325,6 +330,16 @@ impl LedgerSecret {
         Ok(Self { secret: Secret::from_seed(scheme, seed)?, successions })
     }
 
+    /// A key for which `sign` signs, in its scheme. `seed` is only for [`Self::keyed_hash`].
+    pub fn elsewhere(
+        key: LedgerKey,
+        seed: [u8; 32],
+        successions: Vec<Succession>,
+        sign: SignElsewhere,
+    ) -> Self {
+        Self { secret: Secret::Elsewhere { key, sign, seed }, successions }
+    }
+
     /// Appoints the key for 32 secret random bytes to follow this one, and returns it.
     pub fn successor(
         &self,
@@ -332,8 +347,13 @@ impl LedgerSecret {
         scheme: Scheme,
         seed: &[u8; 32],
     ) -> Result<Self, Error> {
-        let (secret, old) = (Secret::from_seed(scheme, seed)?, self.public());
-        if !old.scheme().may_become(scheme) {
+        self.appoint(network, Self::new(scheme, seed, Vec::new())?)
+    }
+
+    /// The same for any key. It gets this one's successions, and the new one.
+    pub fn appoint(&self, network: NetworkId, Self { secret, .. }: Self) -> Result<Self, Error> {
+        let old = self.public();
+        if !old.scheme().may_become(secret.scheme()) {
             return Err(Error::Malformed("the ledger's key never moves back from ml-dsa-65"));
         }
         let (number, key) = (Succession::last_number(&self.successions) + 1, secret.public());
@@ -356,7 +376,17 @@ impl LedgerSecret {
 
     /// Whether its signatures are [long](LedgerSignature::Long).
     pub fn signs_long(&self) -> bool {
-        !self.successions.is_empty() || !matches!(self.secret, Secret::Ed25519(_))
+        !self.successions.is_empty() || self.secret.scheme() != Scheme::Ed25519
+    }
+
+    /// Whether each signature waits for another process.
+    pub fn is_elsewhere(&self) -> bool {
+        matches!(self.secret, Secret::Elsewhere { .. })
+    }
+
+    /// The bare signature of a message that has its tag already, as a remote signer gives it.
+    pub fn sign_bytes(&self, tagged: &[u8]) -> Bytes {
+        self.secret.sign_bytes(tagged)
     }
 
     /// Whether it is the key that `committee` names, or descends from that.
@@ -401,14 +431,13 @@ impl From<SecretKey> for LedgerSecret {
 
 impl LedgerSigner for LedgerSecret {
     fn sign_as_ledger(&self, domain: Domain, message: &[u8]) -> LedgerSignature {
-        match &self.secret {
-            Secret::Ed25519(first) if !self.signs_long() => first.sign_as_ledger(domain, message),
-            secret => {
-                let successions = self.carried().to_vec();
-                let signature =
-                    secret.sign(STATEMENT_DOMAIN, &statement(&successions, domain, message));
-                LedgerSignature::Long { successions, signature }
-            }
+        if !self.signs_long() {
+            let signature = Signature::from_bytes(self.secret.sign(domain, message));
+            return LedgerSignature::Short(signature.expect("an Ed25519 signature has 64 bytes"));
         }
+        let successions = self.carried().to_vec();
+        let signature =
+            self.secret.sign(STATEMENT_DOMAIN, &statement(&successions, domain, message));
+        LedgerSignature::Long { successions, signature }
     }
 }

@@ -184,12 +184,17 @@ messages! {
 
 impl From<VotingMessage> for Message {
     fn from(message: VotingMessage) -> Self {
+        const SIGNED: &str = "a share is signed before it is sent";
         match message {
             VotingMessage::Vote(vote) => Self::Vote(vote),
             VotingMessage::OrderVote(rank) => Self::OrderVote(rank),
             VotingMessage::Timeout(timeout, progress) => Self::Timeout(timeout, progress),
-            VotingMessage::Share(height, header, share) => Self::Share(height, header, share),
-            VotingMessage::EarlyShare(at, header, share) => Self::EarlyShare(at, header, share),
+            VotingMessage::Share(height, header, share) => {
+                Self::Share(height, header, share.expect(SIGNED))
+            }
+            VotingMessage::EarlyShare(at, header, share) => {
+                Self::EarlyShare(at, header, share.expect(SIGNED))
+            }
             VotingMessage::Stored(block, lanes) => Self::Stored(block, lanes),
         }
     }

@@ -66,6 +66,10 @@ impl Outbox {
         self.actions.insert(syncs, Action::Sync(pending));
     }
 
+    pub fn sign(&mut self, share: Durable) {
+        self.actions.push(Action::Sign(share));
+    }
+
     pub fn check(&mut self, check: Check) {
         self.actions.push(Action::Check(check));
     }

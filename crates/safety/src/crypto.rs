@@ -15,6 +15,11 @@ use crate::{Qc, Tc, batch_check::Library};
 pub trait Sign: Send {
     /// Signs a [`Statement`]'s digest.
     fn sign(&self, statement: &Digest) -> Signature;
+    /// False if the certifying key is at a remote signer. [`Self::share`] is then never called, and
+    /// shares leave the replica to be signed (H11).
+    fn makes_shares(&self) -> bool {
+        true
+    }
     /// Signs a header's digest.
     fn share(&self, header: &Digest) -> Share;
 }

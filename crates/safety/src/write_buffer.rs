@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use larkspur_chain::{BlockId, ChainLink, Rank, Record, Write};
-use larkspur_proof::{Digest, Height, MemberSet, Share};
+use larkspur_proof::{CertificateKind, Digest, Height, MemberSet, Share, View};
 
 use crate::{Progress, Timeout, Vote};
 
@@ -24,11 +24,12 @@ pub enum VotingMessage {
     OrderVote(Rank),
     /// A timeout, with the QC that it names.
     Timeout(Timeout, Progress),
-    /// A final share over the header of this height and digest.
-    Share(Height, Digest, Share),
+    /// A final share over the header of this height and digest. A share of either kind is `None`
+    /// until a remote signer has made it (H11).
+    Share(Height, Digest, Option<Share>),
     /// An early share over the header of this rank and digest. Like an order vote, it needs only
     /// the safety state on disk (D2).
-    EarlyShare(Rank, Digest, Share),
+    EarlyShare(Rank, Digest, Option<Share>),
     /// "I have synced this block, with these of its lanes whole" (V10). It is not signed.
     Stored(BlockId, MemberSet),
 }
@@ -49,6 +50,31 @@ impl Unsynced {
 pub struct Durable(VotingMessage);
 
 impl Durable {
+    /// What a remote signer must sign before this can be sent, if anything (H11).
+    pub fn message_to_sign(&self) -> Option<Digest> {
+        match &self.0 {
+            VotingMessage::Share(_, header, None) => Some(CertificateKind::Final.message(header)),
+            VotingMessage::EarlyShare(_, header, None) => {
+                Some(CertificateKind::Early.message(header))
+            }
+            _ => None,
+        }
+    }
+
+    /// The view of an early share.
+    pub(crate) fn early_view(&self) -> Option<View> {
+        if let VotingMessage::EarlyShare(rank, ..) = self.0 { Some(rank.view) } else { None }
+    }
+
+    /// The same, with that signer's share.
+    #[must_use]
+    pub fn with_share(mut self, share: Share) -> Self {
+        if let VotingMessage::Share(.., slot) | VotingMessage::EarlyShare(.., slot) = &mut self.0 {
+            *slot = Some(share);
+        }
+        self
+    }
+
     pub(crate) fn peek(&self) -> &VotingMessage {
         &self.0
     }

@@ -65,8 +65,10 @@ fn start(args: &Args, keys: &Keys, setup: Setup, now: Now) -> Result<ByzantineEn
     let is_honest = |member: &MemberId| !args.attackers.contains(&member.0);
     let honest: MemberSet = committee.ids().filter(is_honest).collect();
     let victims = args.victims.map_or(committee.max_faulty(), usize::from);
-    let secrets =
-        || larkspur_protocol::Keys { identity: keys.identity(), certifying: keys.certifying() };
+    let secrets = || larkspur_protocol::Keys {
+        identity: keys.identity(),
+        certifying: keys.certifying().expect("an attacker has its own key"),
+    };
     let (mut attacks, mut client_attack, mut flood) = (Vec::new(), None, None);
     for &named in &args.attack {
         match named {

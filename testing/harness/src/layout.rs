@@ -17,8 +17,8 @@ use larkspur_chain::rules::PROTOCOL_VERSION;
 use larkspur_ethereum::contract_for;
 use larkspur_member::{Clients, Config, Keys};
 use larkspur_proof::{
-    Address, Committee, CommitteeFile, Contract, LedgerEntry, LedgerId, MemberId, NetworkId,
-    Parameters, Scheme,
+    Address, Committee, CommitteeFile, Contract, LedgerEntry, LedgerId, LedgerKey, MemberId,
+    NetworkId, Parameters, Scheme,
 };
 use larkspur_store::small_file::{self, Writing};
 
@@ -220,8 +220,7 @@ impl Layout {
                 round_seconds,
             }),
             None => {
-                let key = larkspur_ledger::generate_ledger_key(&self.ledger_key(), plan.scheme)
-                    .map_err(failed)?;
+                let key = self.write_ledger_key(plan.scheme)?;
                 let (data, mirror) = (self.ledger_data(), self.ledger_mirror());
                 let dirs = larkspur_ledger::Directories { data, mirror };
                 larkspur_ledger::create_directories(&dirs, &key).map_err(failed)?;
@@ -286,6 +285,13 @@ impl Layout {
                 .doing_to("write the committee in", &dir)?;
         }
         Ok(committee)
+    }
+
+    fn write_ledger_key(&self, certifying: Scheme) -> Result<LedgerKey, Error> {
+        let scheme = if certifying == Scheme::Bls { Scheme::Ed25519 } else { certifying };
+        let file = larkspur_ledger::KeyFile::generate(scheme);
+        file.save(&self.ledger_key()).map_err(failed)?;
+        file.public().map_err(failed)
     }
 
     pub(crate) fn write_member(

@@ -99,6 +99,11 @@ impl Keyring {
         })
     }
 
+    /// The same for a member whose certifying key is at a remote signer.
+    pub fn sign_without_shares(&self, member: MemberId) -> Box<dyn Sign> {
+        Box::new(WithoutShares(self.sign(member)))
+    }
+
     pub fn verify(&self, seed: [u8; 32]) -> Box<dyn Verify> {
         match self.is_real {
             true => Box::new(Verifier::new(self.fixture.committee.clone(), seed)),
@@ -117,6 +122,22 @@ fn stamp<const N: usize>(digest: &Digest, signers: u128) -> [u8; N] {
 
 fn point(share: &Share) -> Option<&[u8; 96]> {
     if let Share::Bls(point) = share { Some(point) } else { None }
+}
+
+struct WithoutShares(Box<dyn Sign>);
+
+impl Sign for WithoutShares {
+    fn sign(&self, statement: &Digest) -> Signature {
+        self.0.sign(statement)
+    }
+
+    fn makes_shares(&self) -> bool {
+        false
+    }
+
+    fn share(&self, _: &Digest) -> Share {
+        unreachable!("it makes no shares")
+    }
 }
 
 struct CheapKeys(MemberId);

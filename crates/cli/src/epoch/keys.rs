@@ -13,7 +13,7 @@ use serde_json::json;
 
 use super::MemberArgs;
 use crate::{
-    common::{Advise, Output, Result, for_client, open_node},
+    common::{Advise, Output, Result, SignerArgs, for_client, open_node},
     scheme::{CERTIFYING, one_of},
     setup::create_json,
     user,
@@ -37,6 +37,8 @@ pub struct NewArgs {
     /// The scheme of the new certifying key. All members move together [default: the present one]
     #[arg(long, value_parser = one_of(CERTIFYING))]
     scheme: Option<Scheme>,
+    #[command(flatten)]
+    signer: SignerArgs,
 }
 
 /// Erase your member's old keys, once its new ones have a seat and the old epoch has settled
@@ -55,17 +57,27 @@ pub async fn make(args: NewArgs, output: Output) -> Result {
         return Err(anyhow!("this member's keys are not kept in files"))
             .advise("pass --print-secret, store what it prints, and set `next_key_command`");
     }
-    let scheme = args.scheme.unwrap_or(ring.current().scheme());
-    known.newest().check_next_scheme(scheme).advise("leave out --scheme")?;
+    let fresh =
+        ring.current().successor().in_scheme(args.scheme.unwrap_or(ring.current().scheme()));
+    let fresh = fresh.at_signer(args.signer.certifier()?);
+    known.newest().check_next_scheme(fresh.scheme()).advise("keep the present scheme")?;
+    let certifying_key = fresh.certifying_key();
+    let mut members = known.all().iter().flat_map(|committee| &committee.file().members);
+    if members.any(|member| member.certifying_key == certifying_key) {
+        return Err(anyhow!("that key of the signer's has had a seat already"))
+            .advise("make another there, and name it with --signer-key");
+    }
     // Keys of an earlier attempt are used again, as a plan with them may still be carried out.
     let path = KeyRing::next_file(&config);
     let is_made = !args.print_secret && path.exists();
-    let keys =
-        if is_made { Keys::load(&path)? } else { ring.current().successor().in_scheme(scheme) };
-    if args.scheme.is_some() && keys.scheme() != scheme {
-        return Err(anyhow!("{} has keys of {} already", path.display(), keys.scheme())).advise(
-            "once no plan with those can still be carried out, delete it and run this again",
-        );
+    let keys = if is_made { Keys::load(&path)? } else { fresh.clone() };
+    if (args.scheme.is_some() && keys.scheme() != fresh.scheme())
+        || (fresh.signer().is_some() && keys.certifying_key() != certifying_key)
+    {
+        return Err(anyhow!("{} has other keys already, of {}", path.display(), keys.scheme()))
+            .advise(
+                "once no plan with those can still be carried out, delete it and run this again",
+            );
     }
     if known.all().iter().any(|committee| keys.member_in(committee).is_some()) {
         return Err(anyhow!("the keys in {} have had a seat already", path.display()))

@@ -90,6 +90,7 @@ fn not_ready(error: impl Into<anyhow::Error>) -> Failure {
 
 fn explain(error: SignError) -> Failure {
     match error {
+SignError::Signer(_) => Failure::from(error).advise("start its signer, and sign again: see docs/operate/signer.md"),
         SignError::Member(_) | SignError::Ledger(_) => not_ready(error),
         SignError::OtherKeys(_) => invalid(error).advise(
             "have the plan made again with your entry. If those keys are another machine's of yours, pass --give-up-seat",

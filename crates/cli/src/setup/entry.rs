@@ -15,7 +15,7 @@ use serde::Serialize;
 
 use super::{ENTRY_FILE, create_dir, create_json, permit};
 use crate::{
-    common::{Advise, Output, Result},
+    common::{Advise, Output, Result, SignerArgs},
     scheme::{SchemeArg, one_of},
 };
 
@@ -38,6 +38,8 @@ pub struct MemberArgs {
     url: String,
     #[command(flatten)]
     scheme: SchemeArg,
+    #[command(flatten)]
+    signer: SignerArgs,
 }
 
 /// Step 1, for the ledger: make its key, its two directories, and the entry to publish
@@ -60,21 +62,25 @@ pub struct LedgerArgs {
     // cannot read them. Turn it on where receipts are kept for years (journal 2700).
     #[arg(long, default_value = "ed25519", value_parser = one_of(["ed25519", "ml-dsa-65"]))]
     scheme: Scheme,
+    #[command(flatten)]
+    signer: SignerArgs,
 }
 
 pub fn member(args: MemberArgs, output: Output) -> Result {
+    let keys = Keys::generate().in_scheme(args.scheme.scheme).at_signer(args.signer.certifier()?);
     create_unused_dir(&args.dir).advise(KEEP_KEYS)?;
-    let (keys, path) =
-        (Keys::generate().in_scheme(args.scheme.scheme), args.dir.join("member.key"));
+    let path = args.dir.join("member.key");
     keys.save(&path).advise(KEEP_KEYS)?;
     permit::issue(&path)?;
     publish(&keys.entry(args.name, args.peer_address, args.url), &path, output)
 }
 
 pub fn ledger(args: LedgerArgs, output: Output) -> Result {
+    let file = args.signer.ledger_key(args.scheme)?;
     create_unused_dir(&args.dir).advise(KEEP_KEYS)?;
     let path = args.dir.join("ledger.key");
-    let key = larkspur_ledger::generate_ledger_key(&path, args.scheme).advise(KEEP_KEYS)?;
+    let key = file.public()?;
+    file.save(&path).advise(KEEP_KEYS)?;
     // Only a new key gets a directory (G21), so one that could not get it is of no use.
     let data = args.data.unwrap_or_else(|| args.dir.join("data"));
     create_directories(&Directories::new(data, args.mirror), &key)

@@ -36,7 +36,7 @@ async fn new_key(dir: &Path, scheme: &str, file: &str) -> String {
     made["key"].as_str().unwrap().to_owned()
 }
 
-async fn restart_with(stage: &mut Stage, file: &str) {
+pub async fn restart_with(stage: &mut Stage, file: &str) {
     let dir = stage.cluster.layout().dir().to_owned();
     stage.cluster.kill_ledger().await;
     fs::copy(dir.join(file), dir.join(KEY)).unwrap();
@@ -54,7 +54,7 @@ pub fn sign_as(member: u8, digest: &str) -> String {
 }
 
 /// Has members 0 to 2 retire the earlier keys.
-async fn retire_earlier_keys(dir: &Path, key: &str) {
+pub async fn retire_earlier_keys(dir: &Path, key: &str) {
     let digest = plan(dir, key).await;
     for member in 0..3 {
         succeed(dir, &sign_as(member, &digest)).await;

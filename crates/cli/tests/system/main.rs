@@ -27,6 +27,7 @@ mod restores;
 mod schedules;
 mod schemes;
 mod settlement;
+mod signers;
 mod stage;
 mod strangers;
 mod streams;

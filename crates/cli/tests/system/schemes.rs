@@ -2,12 +2,17 @@
 
 use std::{fs, sync::Arc};
 
+use larkspur_api::{
+    UNSIGNED_HEADER, ledger_client,
+    v1::{FollowRequest, follow_response::Item},
+};
 use larkspur_archive::{Chunk, Object};
-use larkspur_client::Route;
+use larkspur_client::{Route, Start, Update};
 use larkspur_harness::{cluster::Options, faults::Action, layout::Setting};
 use larkspur_member::Keys;
 use larkspur_proof::{
-    CertifiedHeader, Committee, Error, MemberId, Scheme, codec::Codec, fixtures::Fixture,
+    Batch, CertifiedHeader, Committee, Error, Height, MemberId, Scheme, codec::Codec,
+    fixtures::Fixture,
 };
 use tokio_util::sync::CancellationToken;
 
@@ -15,7 +20,7 @@ use crate::{
     archives::start_archiver,
     epochs::pay_without_fail,
     keys::{fail, sign_as, succeed},
-    stage::{Stage, committee_of, until},
+    stage::{Stage, committee_of, until, within},
 };
 
 #[tokio::test(flavor = "multi_thread")]
@@ -24,7 +29,7 @@ async fn a_loaded_network_moves_to_ml_dsa_through_crashes_and_the_old_keys_forge
     let (dir, stop) = (&stage.cluster.layout().dir().to_owned(), CancellationToken::new());
     let paying = tokio::spawn(pay_without_fail(stage.till.clone(), Route::Nearest, stop.clone()));
     succeed(dir, "submit rent --out rent.lkpc").await;
-    let key_of = |member| Keys::load(&stage.config(member).key).unwrap().certifying();
+    let key_of = |member| Keys::load(&stage.config(member).key).unwrap().certifying().unwrap();
     let stolen =
         Fixture { certifiers: stage.everyone().iter().map(key_of).collect(), ..Fixture::new(4) };
 
@@ -84,6 +89,21 @@ async fn a_network_that_begins_with_ml_dsa_heals_a_lost_disk_and_archives_one_ce
     let held = stage.till.confirm(1).await.remove(0);
     assert!(held.to_bytes().len() > 3 * 3_309);
     assert!(stage.client.wait_honoured(&held).await.unwrap().round.signature.is_long());
+    let mut settled = stage.client.follow_settled(Start::Height(Height(1)));
+    let is_held =
+        |update| matches!(update, Update::<Batch>::Batch(it) if it.header() == held.header());
+    while !is_held(within("the settled feed goes on", settled.next()).await.unwrap()) {}
+    let mut call = tonic::Request::new(FollowRequest::of(None, true));
+    call.metadata_mut().insert(UNSIGNED_HEADER, 1.into());
+    let mut ledger = ledger_client(&stage.cluster.committee().file().ledger.url).unwrap();
+    let mut unsigned = ledger.follow(call).await.unwrap().into_inner();
+    let header = loop {
+        if let Some(Item::CertifiedHeader(it)) = unsigned.message().await.unwrap().unwrap().item {
+            break CertifiedHeader::from_bytes(it).unwrap();
+        }
+    };
+    assert!(header.certificate.signers.is_empty());
+
     stage.hit(Action::Wipe, MemberId(2)).await;
     stage.prove_that_it_signs(MemberId(2)).await;
 

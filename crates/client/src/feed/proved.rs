@@ -6,12 +6,16 @@
 use std::sync::Arc;
 
 use futures::StreamExt;
-use larkspur_api::v1::{
-    FollowRequest, FollowResponse, follow_request::From, follow_response::Item,
+use larkspur_api::{
+    Channel, UNSIGNED_HEADER,
+    v1::{
+        FollowRequest, FollowResponse, follow_request::From, follow_response::Item,
+        ledger_client::LedgerClient,
+    },
 };
 use larkspur_proof::{CertifiedHeader, Digest, FinalRound, Header, Height, codec::Codec};
 use tokio::time::timeout;
-use tonic::Streaming;
+use tonic::{Request, Streaming};
 
 use super::settlement::settled_elsewhere;
 use crate::{Client, Error, ledger::LEDGER_TIMEOUT};
@@ -44,7 +48,7 @@ impl Proved {
         let (mut digests, mut last) = (vec![first.header.parent, first.header.digest()], first);
         if last.header.height < round.header.settled_height {
             let from = From::Height(last.header.height.next().0);
-            let mut headers = Headers::open(client, Some(from)).await?;
+            let mut headers = Headers::unsigned(client, from).await?;
             while last.header.height < round.header.settled_height {
                 let next = timeout(LEDGER_TIMEOUT, headers.next()).await;
                 let Next::Header(next) = next.map_err(|_| Error::timed_out())?? else { continue };
@@ -57,6 +61,9 @@ impl Proved {
             }
         }
         if last.header.digest() != round.header.settled_digest {
+            if last.certificate.signers.is_empty() {
+                last = Headers::certified(client, last.header.height, last.header.digest()).await?;
+            }
             let rival = client.network.certificates.adopt_final(last).await?;
             return Err(settled_elsewhere(&rival, &round));
         }
@@ -117,6 +124,35 @@ impl Headers {
             .call_ledger(request, |mut it, request| async move { it.follow(request).await })
             .await
             .map(Self)
+    }
+
+    /// The same without long certificates, as the round covers every header that leads to its own.
+    async fn unsigned(client: &Client, from: From) -> Result<Self, Error> {
+        let call = |mut ledger: LedgerClient<Channel>, request| async move {
+            let mut request = Request::new(request);
+            request.metadata_mut().insert(UNSIGNED_HEADER, 1.into());
+            ledger.follow(request).await
+        };
+        client.call_ledger(FollowRequest::of(Some(from), true), call).await.map(Self)
+    }
+
+    /// One such header again, with its certificate.
+    async fn certified(
+        client: &Client,
+        height: Height,
+        digest: Digest,
+    ) -> Result<Arc<CertifiedHeader>, Error> {
+        let first = async {
+            let mut headers = Self::open(client, Some(From::Height(height.0))).await?;
+            loop {
+                if let Next::Header(it) = headers.next().await? {
+                    return (it.header.digest() == digest)
+                        .then_some(it)
+                        .ok_or(Error::UNRELATED_PROOF);
+                }
+            }
+        };
+        timeout(LEDGER_TIMEOUT, first).await.map_err(|_| Error::timed_out())?
     }
 
     pub async fn next(&mut self) -> Result<Next, Error> {

@@ -8,6 +8,7 @@ mod output;
 mod parameters;
 mod patience;
 mod serving;
+mod signer;
 mod time;
 
 pub use committee::{CommitteeArg, TrustArgs};
@@ -21,4 +22,5 @@ pub use serving::{
     affordable_connections, bind, on_hangup, reload_tls_on_hangup, reserve_descriptors,
     stop_signal, survive_hangups,
 };
+pub use signer::{SignerArgs, exit_without_signer};
 pub use time::parse_time;

@@ -5,12 +5,12 @@ use std::path::PathBuf;
 use anyhow::{Context, anyhow};
 use futures::future::join_all;
 use larkspur_client::Options;
-use larkspur_ledger::{Successor, load_ledger_key};
+use larkspur_ledger::load_ledger_key;
 use larkspur_proof::Scheme;
 use serde_json::json;
 
 use crate::{
-    common::{Advise, Output, Result, TrustArgs},
+    common::{Advise, Output, Result, SignerArgs, TrustArgs, exit_without_signer},
     user,
 };
 
@@ -39,6 +39,8 @@ pub struct Args {
     scheme: Option<Scheme>,
     #[command(flatten)]
     committee: TrustArgs,
+    #[command(flatten)]
+    signer: SignerArgs,
 }
 
 pub async fn run(args: Args, output: Output) -> Result {
@@ -50,7 +52,8 @@ pub async fn run(args: Args, output: Output) -> Result {
         )
         .into());
     }
-    let old = load_ledger_key(&args.key)?;
+    let stop = exit_without_signer(output);
+    let old = load_ledger_key(&args.key, stop.clone())?;
     let known = client.refresh_committees().await.map_err(user::explain)?;
     let (newest, epoch) = (known.newest(), known.newest().epoch());
     let statuses = join_all(newest.ids().map(|member| client.member_status(member))).await;
@@ -64,16 +67,20 @@ pub async fn run(args: Args, output: Output) -> Result {
             format!("the committee of epoch {epoch} does not accept {}", args.key.display())
         })
         .advise("give the key file that the ledger runs with")?;
-    let scheme = args.scheme.unwrap_or(old.public().scheme());
-    let new =
-        Successor::generate(&old, newest.network(), scheme).advise("choose another --scheme")?;
-    (new.secret.check_accepted_by(newest))
+    let mut file = args.signer.ledger_key(args.scheme.unwrap_or(old.public().scheme()))?;
+    if file.public().is_ok_and(|new| new == old.public()) {
+        return Err(anyhow!("that is the present key")).advise("name another with --signer-key");
+    }
+    file.follow(&old, newest.network(), stop.clone()).advise("choose another --scheme")?;
+    let new = file.secret(stop)?;
+    let scheme = new.public().scheme();
+    (new.check_accepted_by(newest))
         .with_context(|| format!("the new key would be too far ahead of the file of epoch {epoch}"))
         .advise("first have the present key named, with `larkspur epoch plan --ledger-key`")?;
-    new.save(&args.out)?;
-    let (name, out) = (new.secret.public().name(), args.out.display());
+    file.save(&args.out)?;
+    let (name, out) = (new.public().name(), args.out.display());
     output.print(
-        &json!({ "key": name, "scheme": scheme, "number": new.secret.successions().len() }),
+        &json!({ "key": name, "scheme": scheme, "number": new.successions().len() }),
         format_args!(
             "Wrote {out}, with the {scheme} key {name}. Back it up, and restart the ledger with it.\n\
              Then retire the old key with `larkspur epoch plan --ledger-key {name}`."

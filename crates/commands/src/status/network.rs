@@ -68,6 +68,7 @@ pub async fn show(client: &Client, output: Output) -> Result {
 /// What the member's own `/readyz` says, which other operators cannot ask.
 fn state(status: &MemberStatus) -> &'static str {
     match status {
+        MemberStatus { is_signer_down: true, .. } => "signer_down",
         MemberStatus { refusing: Some(refusal), .. } => refusal.code.name(),
         MemberStatus { voting: false, .. } => "catching_up",
         MemberStatus { owed_batches: 1.., .. } => "owes_batches",

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream::BoxStream};
 use larkspur_api::{
+    UNSIGNED_HEADER,
     server::Connection,
     v1::{self, follow_response, standing::Proof},
 };
@@ -30,15 +31,29 @@ pub fn follow(
 ) -> Result<Response<BoxStream<'static, Result<v1::FollowResponse>>>> {
     let connection = Connection::of(request)?;
     let v1::FollowRequest { from, headers_only, stride } = *request.get_ref();
-    let message = |item: Item| v1::FollowResponse {
+    let message: fn(Item) -> _ = match request.metadata().contains_key(UNSIGNED_HEADER) {
+        true => on_wire_unsigned,
+        false => on_wire,
+    };
+    let feed = ledger.log_feed(connection, from.map(Into::into), stride, headers_only, message)?;
+    Ok(Response::new(feed.err_into().boxed()))
+}
+
+fn on_wire(item: Item) -> v1::FollowResponse {
+    v1::FollowResponse {
         item: Some(match item {
             Item::Round(round) => follow_response::Item::FinalRound(encode(round)),
             Item::Batch(_, Some(batch)) => follow_response::Item::Batch(batch),
             Item::Batch(header, None) => follow_response::Item::CertifiedHeader(encode(header)),
         }),
-    };
-    let feed = ledger.log_feed(connection, from.map(Into::into), stride, headers_only, message)?;
-    Ok(Response::new(feed.err_into().boxed()))
+    }
+}
+
+fn on_wire_unsigned(item: Item) -> v1::FollowResponse {
+    match item {
+        Item::Batch(header, None) => on_wire(Item::Batch(&header.without_long_certificate(), None)),
+        other => on_wire(other),
+    }
 }
 
 /// Answers `Lookup`.

@@ -118,6 +118,7 @@ impl Member for Service {
             round_trips_ms: status.round_trips_ms(),
             slow_peers: status.members_by_speed(|it| it.is_slow),
             slow_leaders: status.members_by_speed(|it| it.led_slowly),
+            signer_down: status.is_signer_down,
             connected: status.connected.iter().map(|member| member.0.into()).collect(),
         }))
     }

@@ -73,6 +73,8 @@ pub(super) struct MemberStatus {
     slow_peers: Vec<u32>,
     /// The members that were asked to hand over in their latest terms, as they led slowly.
     slow_leaders: Vec<u32>,
+    /// Whether its remote signer makes no shares, so that it counts as faulty.
+    signer_down: bool,
     /// The latency of what it confirmed in the last whole second. Null if that was nothing.
     recent_wait: Option<RecentWait>,
 }
@@ -103,6 +105,7 @@ impl From<&Shared> for MemberStatus {
             round_trips_ms: status.round_trips_ms(),
             slow_peers: status.members_by_speed(|it| it.is_slow),
             slow_leaders: status.members_by_speed(|it| it.led_slowly),
+            signer_down: status.is_signer_down,
             connected: status.connected.iter().map(|member| member.0.into()).collect(),
             recent_wait: shared.metrics.recent_wait(),
         }

@@ -24,6 +24,7 @@ use crate::{
     input::Input,
     keys::Seat,
     progress::Progress,
+    remote_shares::{self, RemoteShares},
     sums::PooledSums,
     witnessing,
     workers::Workers,
@@ -89,6 +90,7 @@ impl Process<'_> {
             (self.writer.clone(), base.ledger.clone(), self.openings.clone());
         let (disk, disk_threads) =
             Disk::start(writer, ledger, openings, input_sender.clone(), metrics.clone())?;
+        let signer = RemoteShares::start(&seat.keys, &tasks, input_sender.clone(), status.clone());
         let workers = Workers::new(self.pool.clone(), input_sender, metrics.clone());
         let mut driver = Driver {
             me,
@@ -104,6 +106,7 @@ impl Process<'_> {
             data: self.member.config.data.clone(),
             workers,
             summed,
+            signer,
             background,
             gateway: self.gateway.clone(),
             status: status.clone(),
@@ -195,12 +198,11 @@ impl Process<'_> {
         }
         let is_new_network = known.last_closing().is_none()
             && std::env::var_os(FIRST_START).is_some_and(|it| it == "true");
-        let (identity, certifying) = (keys.identity(), keys.certifying());
         Setup {
             committees: known.clone(),
             me: *me,
             tuning: self.member.config.tuning,
-            keys: Box::new(larkspur_protocol::Keys { identity, certifying }),
+            keys: remote_shares::for_replica(keys),
             verify: Box::new(verify),
             ids: Box::new(self.ids.clone()),
             recovered,

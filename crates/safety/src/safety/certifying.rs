@@ -8,13 +8,19 @@ use larkspur_chain::{
 use larkspur_proof::{ClosingProof, Digest, Height, MemberId, Share};
 
 use super::{Appended, Safety};
-use crate::{EarlyBatch, Misbehaviour, Node, Verified};
+use crate::{Durable, EarlyBatch, Misbehaviour, Node, Verified};
 
 impl Safety {
     /// Signs every uncertified header again, for peers that may have missed the shares (C6).
     pub fn repeat_shares(&mut self) {
         let headers = self.log.uncertified().iter().rev().map(|batch| &batch.header);
         self.writes.hold(self.signer.shares(headers));
+    }
+
+    /// A share that has come back from a remote signer, unless it is an early one of a view that the
+    /// member has given up meanwhile. Peers never see that after the timeout (H11).
+    pub fn unless_overtaken(&self, share: Durable) -> Option<Durable> {
+        share.early_view().is_none_or(|view| self.signer.takes_part_in(view)).then_some(share)
     }
 
     /// Counts a member's final share.

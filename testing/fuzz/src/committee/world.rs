@@ -222,6 +222,7 @@ impl World {
             Action::ReadLedger { .. }
             | Action::Refuse(..)
             | Action::Closed(_)
+            | Action::Sign(_)
             | Action::CheckPlan(_) => {}
         }
         None

@@ -563,7 +563,10 @@ impl Caller {
                 let header = self.batches.get(digest).header.clone();
                 let signer = self.safety.signer();
                 let is_newer = header.rank() > signer.head() && header.view > signer.timed_out();
-                let shown = self.safety.on_own_early_share(from, &EarlyShare { header, share });
+                let shown = self.safety.on_own_early_share(
+                    from,
+                    &EarlyShare { header, share: share.expect("it has its key") },
+                );
                 let is_noticed = !is_newer || self.safety.signer().is_recovering();
                 assert!(is_noticed, "R2: it overlooked an early share that is newer than its disk");
                 shown

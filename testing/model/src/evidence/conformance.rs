@@ -35,7 +35,8 @@ impl Blame {
         let agrees_on = |signer: &mut Signer, header: Header| {
             let (real, may_share) = (real(&header), self.may_share_early(after, &header));
             let message = CertificateKind::Early.message(&real.digest());
-            let expected = VotingMessage::EarlyShare(real.rank(), real.digest(), share(&message));
+            let expected =
+                VotingMessage::EarlyShare(real.rank(), real.digest(), Some(share(&message)));
             let is_tip = header == after.tip;
             signer.early_share(&real).as_ref().map(|it| it.peek()) == may_share.then_some(&expected)
                 && signer.shares([&real].into_iter()).len() == usize::from(is_tip)

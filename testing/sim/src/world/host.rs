@@ -246,7 +246,10 @@ impl Host {
             committees,
             me,
             tuning: self.attacker.as_ref().map_or(scenario.tuning, |it| it.tuning(scenario.tuning)),
-            keys: keyring.sign(me),
+            keys: match scenario.signer_ms > 0 && self.attacker.is_none() {
+                true => keyring.sign_without_shares(me),
+                false => keyring.sign(me),
+            },
             verify: keyring.verify(self.rng.secret()),
             ids: Box::new(ids),
             recovered,

@@ -145,6 +145,17 @@ impl World<'_> {
                 let wait_ms = wait_ms + self.bulk_write_ms(host, kind);
                 self.after(wait_ms, Scheduled::Synced { host, life, kind });
             }
+            Action::Sign(unsigned) => {
+                let keyring = self.keyring_of(host);
+                let me = keyring.seat(self.hosts[host].address.member).expect("it has a seat");
+                let message = unsigned.message_to_sign().expect("it is a share");
+                let signed = unsigned.with_share(keyring.sign(me).share(&message));
+                // One call in twenty fails.
+                let wait_ms = self.rng.within(0..=self.scenario.signer_ms);
+                if self.rng.within(1..=20) > 1 {
+                    self.send_event(wait_ms, host, Event::Signed(signed));
+                }
+            }
             Action::Check(check) => self.check_signatures(host, check),
             Action::Run(job) => self.begin_job(host, job),
             Action::Serve { to, from, count, bare_parts } => {

@@ -147,7 +147,7 @@ async fn a_watcher_posts_again_when_its_node_is_back_and_after_it_is_shown_a_for
     assert!(within("the client has its proof", waiting.wait()).await.unwrap().success());
     settle_a_payment(&stage).await;
 
-    let key_of = |member| Keys::load(&stage.config(member).key).unwrap().certifying();
+    let key_of = |member| Keys::load(&stage.config(member).key).unwrap().certifying().unwrap();
     let certifiers = stage.everyone().iter().map(key_of).collect();
     let header = Header { checkpoint: Digest([7; 32]), ..paid.header().clone() };
     let certificate = Fixture { certifiers, ..Fixture::new(4) }.certificate(&header, 0..4);

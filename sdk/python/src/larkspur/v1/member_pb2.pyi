@@ -128,7 +128,7 @@ class StatusRequest(_message.Message):
     def __init__(self) -> None: ...
 
 class MemberStatus(_message.Message):
-    __slots__ = ("member", "fingerprint", "refusing", "voting", "view", "leader", "certified_header", "final_round", "oldest_height", "in_flight", "connected", "epoch", "release", "protocol", "standby", "plan", "plan_submitted", "plan_connected", "abstaining", "awaited_height", "round_trips_ms", "slow_peers", "slow_leaders", "owed_batches")
+    __slots__ = ("member", "fingerprint", "refusing", "voting", "view", "leader", "certified_header", "final_round", "oldest_height", "in_flight", "connected", "epoch", "release", "protocol", "standby", "plan", "plan_submitted", "plan_connected", "abstaining", "awaited_height", "round_trips_ms", "slow_peers", "slow_leaders", "owed_batches", "signer_down")
     MEMBER_FIELD_NUMBER: _ClassVar[int]
     FINGERPRINT_FIELD_NUMBER: _ClassVar[int]
     REFUSING_FIELD_NUMBER: _ClassVar[int]
@@ -153,6 +153,7 @@ class MemberStatus(_message.Message):
     SLOW_PEERS_FIELD_NUMBER: _ClassVar[int]
     SLOW_LEADERS_FIELD_NUMBER: _ClassVar[int]
     OWED_BATCHES_FIELD_NUMBER: _ClassVar[int]
+    SIGNER_DOWN_FIELD_NUMBER: _ClassVar[int]
     member: int
     fingerprint: bytes
     refusing: _common_pb2.Refusal
@@ -177,4 +178,5 @@ class MemberStatus(_message.Message):
     slow_peers: _containers.RepeatedScalarFieldContainer[int]
     slow_leaders: _containers.RepeatedScalarFieldContainer[int]
     owed_batches: int
-    def __init__(self, member: _Optional[int] = ..., fingerprint: _Optional[bytes] = ..., refusing: _Optional[_Union[_common_pb2.Refusal, _Mapping]] = ..., voting: _Optional[bool] = ..., view: _Optional[int] = ..., leader: _Optional[int] = ..., certified_header: _Optional[bytes] = ..., final_round: _Optional[bytes] = ..., oldest_height: _Optional[int] = ..., in_flight: _Optional[int] = ..., connected: _Optional[_Iterable[int]] = ..., epoch: _Optional[int] = ..., release: _Optional[str] = ..., protocol: _Optional[int] = ..., standby: _Optional[str] = ..., plan: _Optional[bytes] = ..., plan_submitted: _Optional[bool] = ..., plan_connected: _Optional[_Iterable[int]] = ..., abstaining: _Optional[bool] = ..., awaited_height: _Optional[int] = ..., round_trips_ms: _Optional[_Iterable[int]] = ..., slow_peers: _Optional[_Iterable[int]] = ..., slow_leaders: _Optional[_Iterable[int]] = ..., owed_batches: _Optional[int] = ...) -> None: ...
+    signer_down: bool
+    def __init__(self, member: _Optional[int] = ..., fingerprint: _Optional[bytes] = ..., refusing: _Optional[_Union[_common_pb2.Refusal, _Mapping]] = ..., voting: _Optional[bool] = ..., view: _Optional[int] = ..., leader: _Optional[int] = ..., certified_header: _Optional[bytes] = ..., final_round: _Optional[bytes] = ..., oldest_height: _Optional[int] = ..., in_flight: _Optional[int] = ..., connected: _Optional[_Iterable[int]] = ..., epoch: _Optional[int] = ..., release: _Optional[str] = ..., protocol: _Optional[int] = ..., standby: _Optional[str] = ..., plan: _Optional[bytes] = ..., plan_submitted: _Optional[bool] = ..., plan_connected: _Optional[_Iterable[int]] = ..., abstaining: _Optional[bool] = ..., awaited_height: _Optional[int] = ..., round_trips_ms: _Optional[_Iterable[int]] = ..., slow_peers: _Optional[_Iterable[int]] = ..., slow_leaders: _Optional[_Iterable[int]] = ..., owed_batches: _Optional[int] = ..., signer_down: _Optional[bool] = ...) -> None: ...
