@@ -23,6 +23,7 @@ use crate::{
     scale::Scale,
     sync::{Aside, LogRate},
     tuning::LARGE_COMMITTEE,
+    volunteering::Volunteering,
 };
 
 /// Holds nothing about blocks, views or the log.
@@ -48,6 +49,8 @@ pub struct Context {
     pub peers: Peers,
     pub readiness: Readiness,
     pub relief: Relief,
+    /// The lanes whose payloads this member has volunteered to hold (K6).
+    pub held_lanes: Volunteering,
     pub buckets: Buckets,
     pub outbox: Outbox,
 }
@@ -125,6 +128,11 @@ impl Context {
     /// Whether it tells most peers of small bundles only if those are late (L13).
     pub fn defers_acknowledgements(&self) -> bool {
         self.tuning.defer_acknowledgements.unwrap_or(self.committee.size() > LARGE_COMMITTEE)
+    }
+
+    /// Whether it acknowledges the manifests of one lane.
+    pub fn takes_manifests_of(&self, lane: MemberId) -> bool {
+        self.takes_manifests() && !self.held_lanes.includes(lane, self.clock.now_ms)
     }
 
     /// Optimistic proposals (L8): the most that Byzantine lanes can make a leader serve to every voter.

@@ -278,9 +278,11 @@ pub struct Appointment {
     pub takes_manifests: bool,
     /// Whether a quorum of lanes like its own would make a high load (H1).
     pub is_lane_busy: bool,
+    /// The lanes that it wants whole although it takes manifests (K6).
+    pub volunteers_for: MemberSet,
 }
 
-codec_of_fields!(Appointment { holders, site, takes_manifests, is_lane_busy });
+codec_of_fields!(Appointment { holders, site, takes_manifests, is_lane_busy, volunteers_for });
 
 /// How far the committee is, as far as one member can prove it.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -70,6 +70,8 @@ pub struct Rows {
     max_faulty: usize,
     working: MemberSet,
     relieved: MemberSet,
+    /// The lanes for which this member is a further spare (K6).
+    volunteered: MemberSet,
     /// How many members check each lane at once, and how many would with the spares.
     checkers: usize,
     with_spares: usize,
@@ -80,7 +82,7 @@ impl Rows {
     /// whose votes come first then has f+1 of them, and no verdict waits for a more distant member.
     ///
     /// A member that `is_busy` is no spare, and takes those lanes up again as soon as it is not.
-    pub fn new(cx: &Context, mempool: &Mempool, is_busy: bool) -> Self {
+    pub fn new(cx: &Context, mempool: &Mempool, volunteered: MemberSet, is_busy: bool) -> Self {
         let (size, max_faulty, quorum) =
             (cx.committee.size(), cx.committee.max_faulty(), cx.committee.quorum());
         let (all, working) = (cx.committee.ids().collect(), cx.responsive());
@@ -95,7 +97,8 @@ impl Rows {
             size.min(needed.saturating_add(cx.tuning.spare_checkers.unwrap_or(spare)));
         let checkers = if is_busy { needed } else { with_spares };
         let relieved = if is_high { cx.relief.relieved(working) } else { MemberSet::default() };
-        Self { me: cx.me, rows, max_faulty, working, relieved, checkers, with_spares }
+        let volunteered = if is_busy { MemberSet::default() } else { volunteered };
+        Self { me: cx.me, rows, max_faulty, working, relieved, volunteered, checkers, with_spares }
     }
 
     /// The lanes that this member checks without waiting for others. If it is relieved, those are only
@@ -103,7 +106,7 @@ impl Rows {
     pub fn assigned(&self, dominant: Dominant) -> MemberSet {
         let unrelieved = self.working.difference(self.relieved);
         if !self.relieved.contains(self.me) {
-            return self.lanes(unrelieved, self.checkers, dominant);
+            return self.lanes(unrelieved, self.checkers, dominant).union(self.volunteered);
         }
         let is_needed = |Row { holders, ahead }: &Row| {
             let before = holders.intersection(unrelieved).union(ahead.intersection(self.relieved));
@@ -158,8 +161,17 @@ mod tests {
     fn lanes(me: MemberId, working: MemberSet, dominant: Dominant) -> MemberSet {
         let (relieved, checkers, with_spares) = (MemberSet::default(), 12, 12);
         let rows = ALL.iter().map(|lane| Row::new(me, ALL, lane, None)).collect();
-        Rows { me, rows, max_faulty: 10, working, relieved, checkers, with_spares }
-            .assigned(dominant)
+        Rows {
+            me,
+            rows,
+            max_faulty: 10,
+            working,
+            relieved,
+            volunteered: relieved,
+            checkers,
+            with_spares,
+        }
+        .assigned(dominant)
     }
 
     #[test]

@@ -11,6 +11,10 @@ use larkspur_safety::Safety;
 
 use crate::{context::Context, mempool::Mempool};
 
+/// A lane's turns keep their order for this many blocks, so that the same members step in for a lasting
+/// shortage, and volunteer (K6).
+const ORDER_BLOCKS: u64 = 256;
+
 /// This member's part in making up for the claims that one block lacks.
 #[derive(Clone, Copy)]
 pub struct SteppingIn {
@@ -42,12 +46,16 @@ impl SteppingIn {
         bare: MemberSet,
         check_grace_ms: Option<u64>,
     ) -> MemberSet {
+        // A volunteer does not wait for its turn (K6).
+        self.lanes = self.lanes.union(bare.intersection(cx.held_lanes.lanes(cx.clock.now_ms)));
+        let undecided = safety.undecided_lanes(self.block).intersection(bare);
+        let for_verdicts = self.lanes.intersection(undecided);
         if safety.committed().contains(&self.block) {
-            self.for_verdicts(cx, safety, bare, check_grace_ms)
+            self.for_verdicts(cx, safety, undecided, check_grace_ms)
         } else if !safety.withheld_votes().any(|it| it == self.block) {
-            MemberSet::default()
+            for_verdicts
         } else if cx.takes_manifests() {
-            self.for_copies(cx, safety, mempool, bare)
+            self.for_copies(cx, safety, mempool, bare).union(for_verdicts)
         } else {
             bare
         }
@@ -89,11 +97,10 @@ impl SteppingIn {
         &mut self,
         cx: &Context,
         safety: &Safety,
-        bare: MemberSet,
+        undecided: MemberSet,
         grace_ms: Option<u64>,
     ) -> MemberSet {
         let block = self.block;
-        let undecided = safety.undecided_lanes(block).intersection(bare);
         let due_ms = *self.verdicts_due_ms.get_or_insert(cx.clock.now_ms + cx.round_trip_ms / 2);
         let grace_ms = grace_ms.filter(|_| !undecided.is_empty());
         let round = grace_ms.map_or(0, |grace_ms| round(cx, due_ms, grace_ms));
@@ -150,10 +157,11 @@ fn is_among_first(
     place(cx.me, able.difference(done), block, lane) < count
 }
 
-/// How many of the `candidates` come before `me`, in an order that changes with the block and the lane.
+/// How many of the `candidates` come before `me`, in an order that changes with the height and the lane.
 fn place(me: MemberId, candidates: MemberSet, block: BlockId, lane: MemberId) -> usize {
     let key = |member: MemberId| {
-        let seed = block.height.0 << 16 | u64::from(lane.0) << 8 | u64::from(member.0);
+        let seed =
+            (block.height.0 / ORDER_BLOCKS) << 16 | u64::from(lane.0) << 8 | u64::from(member.0);
         // Multiplying by 2^64 over the golden ratio scatters neighbouring numbers.
         let scatter = |it: u64| (it ^ it >> 32).wrapping_mul(0x9e37_79b9_7f4a_7c15);
         scatter(scatter(seed))

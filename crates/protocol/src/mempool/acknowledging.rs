@@ -64,7 +64,8 @@ impl Mempool {
             self.acknowledge_bundle(cx, name, committed);
         }
         let (limits, now_ms) = ((sequenced, allowance), cx.clock.now_ms);
-        while let Some(name) = self.pool.acknowledge(id, limits, cx.takes_manifests(), now_ms) {
+        while let Some(name) = self.pool.acknowledge(id, limits, cx.takes_manifests_of(id), now_ms)
+        {
             self.acknowledge_bundle(cx, name, committed);
         }
     }
@@ -173,7 +174,8 @@ impl Mempool {
     ) {
         let (pooled, sequenced) = (&self.pool[from], &safety.tree().root().cursors);
         cursors.retain(|&cursor| {
-            cursor >= sequenced[from.index()] && !pooled.has_received(cursor, cx.takes_manifests())
+            cursor >= sequenced[from.index()]
+                && !pooled.has_received(cursor, cx.takes_manifests_of(from))
         });
         if !cursors.is_empty() && !is_far_behind(safety) {
             cx.outbox.send(Recipient::One(from), NonVoting::Lost(attempt, cursors));

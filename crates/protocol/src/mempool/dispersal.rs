@@ -104,7 +104,7 @@ impl Mempool {
         if !cx.committee.has_fewer_copies() || !self.holders.is_well_formed(from, &appointment) {
             return cx.blame(Misbehaviour::by(from, "holders that it cannot have appointed"));
         }
-        self.holders.on_appointment(from, appointment);
+        self.holders.on_appointment(cx.me, from, appointment);
     }
 
     /// A member claims to have stored these lanes of a block (V10).

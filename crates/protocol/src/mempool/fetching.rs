@@ -18,10 +18,10 @@ impl Mempool {
     /// `parent` (L3). The lanes take turns, as they do in a block. With each is whether its manifest
     /// will do. It will not for one that is available only once this member has it whole (H4).
     pub fn lacking(&self, cx: &Context, parent: &ChainState) -> Vec<(BundleRef, bool)> {
-        let takes_manifests = cx.takes_manifests();
-        let will_do = |it: &Received| takes_manifests || it.whole().is_some();
         let mut lacking = Vec::new();
-        for (lane, &cursor) in self.pool.lanes.iter().zip(&parent.cursors) {
+        for (id, &cursor) in cx.committee.ids().zip(&parent.cursors) {
+            let (lane, takes_manifests) = (&self.pool[id], cx.takes_manifests_of(id));
+            let will_do = |it: &Received| takes_manifests || it.whole().is_some();
             let run = iter::successors(lane.availability.next(cursor), |name| {
                 lane.availability.next(name.cursor.next()).filter(|next| next.cursor > name.cursor)
             });
@@ -97,7 +97,7 @@ impl Mempool {
 
     /// The same for a manifest.
     pub fn on_fetched_manifest(&mut self, cx: &Context, manifest: &Arc<Manifest>) {
-        if cx.takes_manifests() {
+        if cx.takes_manifests_of(manifest.name().lane) {
             self.keep_fetched(cx, &Received::Manifest(manifest.clone()));
         }
     }

@@ -95,12 +95,13 @@ impl Holders {
             && holders.iter().all(|&it| it.index() < self.members.len() && named.insert(it))
     }
 
-    pub fn on_appointment(&mut self, from: MemberId, appointment: Appointment) {
+    pub fn on_appointment(&mut self, me: MemberId, from: MemberId, appointment: Appointment) {
         let member = &mut self.members[from.index()];
         if member.appointment.as_ref().map(|it| it.site) != Some(appointment.site) {
             self.ring.clear();
         }
-        member.refuses_manifests = !appointment.takes_manifests;
+        member.refuses_manifests =
+            !appointment.takes_manifests || appointment.volunteers_for.contains(me);
         member.appointment = Some(appointment);
     }
 
@@ -143,10 +144,11 @@ impl Holders {
             true => self.choose(cx),
             false => Vec::new(),
         };
-        let own = Appointment { holders, site: own_site(cx), takes_manifests, is_lane_busy };
+        let (site, volunteers_for) = (own_site(cx), cx.held_lanes.lanes(cx.clock.now_ms));
+        let own = Appointment { holders, site, takes_manifests, is_lane_busy, volunteers_for };
         let has_changed = self.members[cx.me.index()].appointment.as_ref() != Some(&own);
         if self.repeats.due(&cx.clock, REPEAT_MS) || has_changed {
-            self.on_appointment(cx.me, own.clone());
+            self.on_appointment(cx.me, cx.me, own.clone());
             cx.outbox.send(Recipient::All, NonVoting::Holders(own));
         }
     }

@@ -276,6 +276,7 @@ impl Behavior for FalseAppointments {
                 site: MemberId(context.rng.any() as u8),
                 takes_manifests: context.rng.percent(50),
                 is_lane_busy: true,
+                volunteers_for: context.rng.one_of(&[MemberSet(0), ALL_LANES]),
             };
         }
         Some(sent)
