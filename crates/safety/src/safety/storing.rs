@@ -7,14 +7,14 @@
 
 use std::collections::VecDeque;
 
-use larkspur_chain::{Ballot, BlockId, View};
+use larkspur_chain::{Ballot, BlockId, Load, View};
 use larkspur_proof::{MemberId, MemberSet};
 
 use super::Safety;
 use crate::{Durable, Node, Unsynced, VotingMessage};
 
-/// How many blocks of a view a member votes for beyond the last whose verdicts it has, or could reach by
-/// itself. Checks then have about 60 ms more than storage claims, and so seldom hold up a vote.
+/// How many of the newest blocks need no verdicts for a vote (V12). Checks then have about 60 ms more than
+/// storage claims.
 const UNCHECKED_BLOCKS: usize = 2;
 
 /// The votes that are synced and have not been sent.
@@ -156,15 +156,19 @@ impl Safety {
         is_parent_stored && is_stored && !self.is_far_past_verdicts(ballot)
     }
 
-    /// Verdicts in time (V12): the vote also waits while the block two below, in the same view, lacks the
-    /// verdict on a lane that this member has not stored. Few honest members may have those, so a leader
-    /// must not be able to have many such blocks committed.
+    /// Verdicts in time (V12): the vote also waits while the view's older blocks have more than the largest
+    /// block's worth in lanes that lack a verdict, and that this member has not stored. Few honest members
+    /// may have those payloads, so a leader must not be able to have many of them committed.
     fn is_far_past_verdicts(&self, ballot: &Ballot) -> bool {
-        self.tree.ancestry(ballot.block).nth(UNCHECKED_BLOCKS).is_some_and(|(&id, node)| {
-            let is_open = node.block().view == ballot.view && id.height > self.tree.height();
-            let undecided = self.verdicts.undecided_lanes(id, node);
-            is_open && !undecided.intersection(node.unstored_lanes()).is_empty()
-        })
+        let is_open = |(id, node): &(&BlockId, &Node)| {
+            node.block().view == ballot.view && id.height > self.tree.height()
+        };
+        let older = self.tree.ancestry(ballot.block).skip(UNCHECKED_BLOCKS).take_while(is_open);
+        let unchecked = older.flat_map(|(&id, node)| {
+            let lanes = self.verdicts.undecided_lanes(id, node).intersection(node.unstored_lanes());
+            node.block().bundles.iter().filter(move |it| lanes.contains(it.lane)).map(|it| it.load)
+        });
+        !unchecked.sum::<Load>().fits(Load::BLOCK_LIMIT)
     }
 }
 
