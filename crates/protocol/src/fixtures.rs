@@ -94,7 +94,7 @@ impl Member {
                 aside: Default::default(),
                 log_rate: crate::sync::LogRate::new(tuning.high_rate_mbit()),
                 relief: Relief::new(committee.size()),
-                held_lanes: Volunteering::for_payloads(committee.size()),
+                held_lanes: Volunteering::new(committee.size()),
                 pace: Pace::new(tuning.prompt_ms),
                 cadence: Default::default(),
                 final_demand: Default::default(),

@@ -1,4 +1,4 @@
-//! Volunteering (K6): a member that keeps having to step in for a lane takes that duty on for a while.
+//! Volunteering (K6): a member that keeps having to step in for a lane becomes its holder for a while.
 //!
 //! Stepping in costs each block a wait, which Byzantine members could cause for ever by claiming nothing.
 //! Nobody has to find out who they are. A volunteer does the missing work when a bundle arrives, and a
@@ -8,12 +8,12 @@ use larkspur_proof::{MemberId, MemberSet};
 
 /// Stepping in for a block counts as this many blocks that needed none.
 const STEP: u32 = 2;
+/// As long as a lane passes over a holder that has failed (H3).
+const VOLUNTEER_MS: u64 = 60_000;
 
-/// One kind of duty.
 pub struct Volunteering {
     /// By lane.
     lanes: Vec<Lane>,
-    for_ms: u64,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -25,14 +25,8 @@ struct Lane {
 }
 
 impl Volunteering {
-    /// Checks that turn out to be needless cost CPU, so the member soon tries without them.
-    pub fn for_checks(size: usize) -> Self {
-        Self { lanes: vec![Lane::default(); size], for_ms: 10_000 }
-    }
-
-    /// This lasts as long as a lane passes over a holder that has failed (H3).
-    pub fn for_payloads(size: usize) -> Self {
-        Self { lanes: vec![Lane::default(); size], for_ms: 60_000 }
+    pub fn new(size: usize) -> Self {
+        Self { lanes: vec![Lane::default(); size] }
     }
 
     /// The member has stepped in for these lanes of one block. A failure leaves only the blocks in
@@ -45,7 +39,7 @@ impl Volunteering {
             }
             lane.score += STEP;
             if lane.since_ms + wait_ms <= now_ms {
-                *lane = Lane { until_ms: now_ms + self.for_ms, ..Lane::default() };
+                *lane = Lane { until_ms: now_ms + VOLUNTEER_MS, ..Lane::default() };
             }
         }
     }
@@ -73,7 +67,7 @@ mod tests {
 
     #[test]
     fn a_member_volunteers_for_a_lasting_shortage_and_not_for_a_failure_or_for_a_few_blocks() {
-        let mut duty = Volunteering::for_checks(3);
+        let mut duty = Volunteering::new(3);
         for block in 0..40 {
             // Lane 0 needs it always, lane 1 for eight blocks, and lane 2 for every third.
             let needs = [true, block < 8, block % 3 == 0];
@@ -82,6 +76,6 @@ mod tests {
             duty.on_committed(MemberSet(0b111));
             assert_eq!(duty.lanes(32 * block), MemberSet((block >= 16).into()), "block {block}");
         }
-        assert!(duty.lanes(12_000).is_empty());
+        assert!(duty.lanes(62_000).is_empty());
     }
 }

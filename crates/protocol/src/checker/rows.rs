@@ -82,7 +82,7 @@ impl Rows {
     /// whose votes come first then has f+1 of them, and no verdict waits for a more distant member.
     ///
     /// A member that `is_busy` is no spare, and takes those lanes up again as soon as it is not.
-    pub fn new(cx: &Context, mempool: &Mempool, volunteered: MemberSet, is_busy: bool) -> Self {
+    pub fn new(cx: &Context, mempool: &Mempool, is_busy: bool) -> Self {
         let (size, max_faulty, quorum) =
             (cx.committee.size(), cx.committee.max_faulty(), cx.committee.quorum());
         let (all, working) = (cx.committee.ids().collect(), cx.responsive());
@@ -97,7 +97,8 @@ impl Rows {
             size.min(needed.saturating_add(cx.tuning.spare_checkers.unwrap_or(spare)));
         let checkers = if is_busy { needed } else { with_spares };
         let relieved = if is_high { cx.relief.relieved(working) } else { MemberSet::default() };
-        let volunteered = if is_busy { MemberSet::default() } else { volunteered };
+        let volunteered =
+            if is_busy { MemberSet::default() } else { cx.held_lanes.lanes(cx.clock.now_ms) };
         Self { me: cx.me, rows, max_faulty, working, relieved, volunteered, checkers, with_spares }
     }
 

@@ -1,4 +1,4 @@
-//! Member 0 of seven, with four copies. Each block has one bundle of lane 1 and one of lane 2.
+//! Member 0 of seven, with four copies. Each block has bundles of lanes 1 and 2.
 
 use std::{convert::Infallible, sync::Arc};
 
@@ -18,7 +18,7 @@ const SECOND: MemberSet = MemberSet(0b100);
 
 struct Proposal {
     block: Arc<Block>,
-    bundles: [Arc<Bundle>; 2],
+    bundles: Vec<Arc<Bundle>>,
 }
 
 struct Member(Safety);
@@ -27,21 +27,29 @@ fn fixture() -> Fixture {
     Fixture::new(7).with_copies(4)
 }
 
-/// The first three blocks of the first view.
+/// The first blocks of the first view.
 fn proposals() -> [Proposal; 3] {
+    proposals_of(1, 1)
+}
+
+/// The same, with so many bundles of lane 2 in each, of so many transactions.
+fn proposals_of<const N: usize>(count: u64, transactions: usize) -> [Proposal; N] {
     let (fixture, mut parent) = (fixture(), Ballot::GENESIS.block);
-    [0, 1, 2].map(|sequence| {
-        let (cursor, transactions) =
-            (Cursor { incarnation: 1, sequence }, [fixture.transaction(0, 9)]);
-        let bundle =
-            |lane| Bundle::new(MemberId(lane), cursor, &transactions, |_| Signature([0; _]));
-        let bundles = [1, 2].map(bundle).map(Arc::new);
+    let transactions = vec![fixture.transaction(0, 9); transactions];
+    std::array::from_fn(|_| {
+        let nth = parent.height.0;
+        let bundle = |(lane, sequence)| {
+            let cursor = Cursor { incarnation: 1, sequence };
+            Arc::new(Bundle::new(MemberId(lane), cursor, &transactions, |_| Signature([0; _])))
+        };
+        let places = (nth * count..(nth + 1) * count).map(|sequence| (2, sequence));
+        let bundles = Vec::from_iter(places.chain([(1, nth)]).map(bundle));
         let names = Vec::from_iter(bundles.iter().map(|it| *it.name()));
         let (views_ended, round, recovery_nonces, tc, plan) = Default::default();
         let block = Arc::new(Block {
             view: View(1),
             parent,
-            log_time_ms: UNIX_MS + sequence,
+            log_time_ms: UNIX_MS + nth,
             bundles: larkspur_chain::interleave(&fixture.committee, parent.height.next(), &names),
             views_ended,
             round,
@@ -120,15 +128,16 @@ fn a_vote_without_a_payload_needs_enough_copies_and_a_high_load() {
 }
 
 #[test]
-fn votes_go_only_two_blocks_past_the_verdicts_on_lanes_that_are_not_here() {
-    let (mut member, all) = (Member::new(0), &proposals());
+fn votes_go_only_two_blocks_and_a_full_one_past_the_verdicts_on_lanes_that_are_not_here() {
+    // The second lane has just over half of the largest block.
+    let (mut member, all) = (Member::new(0), &proposals_of::<4>(17, 1_024));
     for proposal in all {
         member.vote(proposal, FIRST);
         member.hear(proposal, 4, 2);
     }
-    assert_eq!(member.released(true), [1, 2]);
+    assert_eq!(member.released(true), [1, 2, 3]);
     member.hear(&all[0], 4, 3);
-    assert_eq!(member.released(true), [3]);
+    assert_eq!(member.released(true), [4]);
 }
 
 #[test]
