@@ -89,7 +89,7 @@ impl Disk {
         // A batch may have been made whole since, as it was owed or damaged.
         let is_last = match (&told.certified, self.certified.back()) {
             (Some(HeldBatch::Partial(told)), Some(HeldBatch::Whole(held))) => {
-                *told.certified() == held.certified
+                told.header() == held.header()
             }
             (told, held) => told.as_ref() == held,
         };
