@@ -142,6 +142,7 @@ These twenty decisions still shape the design. The sections after this one list 
 - [2741](2741-attacks-on-handovers-budgets-and-standing-aside.md) Byzantine members can outlast the handover of a slow leader, use up a busy lane's budget, and make healthy members stand aside.
 - [2601](2601-refuse-by-the-time-waited.md) Admission sheds only queues that are a second old, so bursts and sudden peaks stay whole. Deleting shedding broke recovery.
 - [2402](2402-larger-turns-in-admission.md) Admission takes turns of 1,024, and several at once from a long queue.
+- [2822](2822-shed-at-once-without-cpu-to-spare.md) A backlog is shed at once if members have no CPU to spare, and after a second otherwise.
 
 ## Proofs, answers and evidence
 
@@ -292,6 +293,8 @@ These twenty decisions still shape the design. The sections after this one list 
 - [2440](2440-check-signatures-on-arrival.md) Signatures are checked when a bundle arrives, which saves 3 to 20 ms in the simulator, and costs 13% more CPU for checks at a low rate. Fixed rows halved the rate of one busy lane, so its row still turns.
 - [2640](2640-the-verdict-by-acknowledgements-built-and-not-kept.md) Built and not kept: f+1 acknowledgements as the verdict on a bulk bundle. It was safe, and its bounds had three faults of progress.
 - [2642](2642-fewer-checks-under-a-high-load.md) Under a high load a busy member leaves out its spare checks. One spare in place of two was undone. Every check is shared among threads.
+- [2820](2820-limits-that-follow-the-round-trip.md) Blocks and the window grow with the round trip, as the window took the world's jitter for a queue.
+- [2823](2823-a-longer-advance-with-manifests.md) With manifests a lane's advance follows its load, which gains about 25 ms with ten down.
 
 ## Testing
 
@@ -338,6 +341,7 @@ These twenty decisions still shape the design. The sections after this one list 
 - [2541](2541-two-members-to-a-core.md) Two idle members share a core in the tests, and the schedule follows measured times.
 - [2420](2420-the-simulator-gets-machines-that-stall.md) The simulator gets stalls, jitter, a sick member and costs for messages, and reproduces the collapse that real machines showed.
 - [2442](2442-model-the-verdict-by-acknowledgements.md) Acknowledgements as the verdict on signatures, which members do not use. A model shows six rules that it needs.
+- [2821](2821-count-the-copies.md) The simulator counts the copies of every payload. It found two losses at a change of committee, and a member that was ready too soon.
 
 ## The repository
 

@@ -1,0 +1,27 @@
+# 2821. Count the copies of every payload, and attack them
+
+**The problem.** With fewer copies no disk has a whole batch, so the simulator's old check, that some honest disk has it, says nothing. And no network may choose fewer copies until the rules have been attacked by someone who did not write them.
+
+**The oracle** reads the simulated disks after every write, and checks two things until a batch has settled:
+
+1. From the moment that a block has enough honest votes for a QC, `copies` less the dishonest members have each of its payloads.
+2. An honest member has every payload that it has claimed.
+
+A member that has lost its disk stands for what it had until it says that it is ready, and counts toward f meanwhile. The first check is the promise. The second found every bug below:
+lanes have spare holders, so one lost copy seldom takes the count under the least.
+
+**What it found,** in its first thousand seeds:
+
+| seeds | what happened | also by default |
+|---|---|---|
+| 2 | A holder entered the next epoch while it was behind, and then took the old epoch's batches as bare parts. The new epoch's tree had none of the old blocks, so it dropped payloads that it had claimed. | No |
+| none: by reading that one | A member that left the committee while behind took only whole batches, and served nothing from its blocks. If the honest holders of a part had all left so, its batch could never settle. | No |
+| 3 | A member said that it was ready before the batches below its fresh block were on disk. A sync of the safety state alone had overtaken the log's, and completed the start. | **Yes** |
+
+All three are mended. The last showed only through empty bundles, which we had nearly left out of the count as having nothing to lose.
+
+**Where the oracle was wrong.** It held members to claims for blocks whose *ancestors* had lost to a rival, and it compared a batch that had been fetched whole by its certificate, of which there can be several.
+
+**Seven losses are planted,** and `tests/copies.rs` must see each: a vote with one claim too few, a claim before its sync, dropping claimed payloads, bare parts after a start by default, owing nothing after an old disk, a mark that is not stored, and being ready before the fresh block.
+
+The model of [700](700-vote-without-the-payload.md)'s rules is removed, as nothing that was built rests on it.
