@@ -9,7 +9,7 @@ use super::World;
 
 /// The chance that a member gets owed batches within one tick, and how many at most.
 const FETCH_PERCENT: u64 = 40;
-const TICK_BATCHES: usize = 24;
+const TICK_BATCHES: usize = 64;
 
 impl World<'_> {
     pub(super) fn note_body(&mut self, host: usize, body: &Body) {
