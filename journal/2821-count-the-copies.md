@@ -22,6 +22,6 @@ All three are mended. The last showed only through empty bundles, which we had n
 
 **Where the oracle was wrong.** It held members to claims for blocks whose *ancestors* had lost to a rival, and it compared a batch that had been fetched whole by its certificate, of which there can be several.
 
-**Seven losses are planted,** and `tests/copies.rs` must see each: a vote with one claim too few, a claim before its sync, dropping claimed payloads, bare parts after a start by default, owing nothing after an old disk, a mark that is not stored, and being ready before the fresh block.
+**Seven losses are planted,** and a test or a campaign must see each: a vote with one claim too few, a claim before its sync, dropping claimed payloads, bare parts after a start by default, owing nothing after an old disk, a mark that is not stored, and being ready before the fresh block.
 
 The model of [700](700-vote-without-the-payload.md)'s rules is removed, as nothing that was built rests on it.
