@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore, oneshot},
     task::spawn_blocking,
-    time::{sleep, timeout},
+    time::{Instant, sleep, timeout},
 };
 
 use crate::Batches;
@@ -31,7 +31,7 @@ const TURNS: u32 = 6;
 /// A batch that has been fetched stays in memory this long, unless later ones need its room.
 const KEPT_TIME: Duration = Duration::from_secs(4);
 const KEPT_BYTES: usize = 128 << 20;
-/// How often a reader looks whether the store has a batch that is already certified.
+/// How often a reader at first looks whether the store has a batch that is already certified.
 const STORE_POLL: Duration = Duration::from_millis(4);
 
 /// Whoever else has the batches of a node's log. They need not be trusted.
@@ -208,8 +208,10 @@ impl WholeBatches {
 
 /// Waits until `log` has reached `height`. A batch is published a moment before its certificate is stored.
 pub async fn until_stored(log: &Reader, height: Height) {
+    let began = Instant::now();
     while log.heights().is_none_or(|stored| *stored.end() < height) {
-        sleep(STORE_POLL).await;
+        // A peer may ask for a height that is far off.
+        sleep(STORE_POLL.max(began.elapsed() / 4)).await;
     }
 }
 

@@ -24,7 +24,7 @@ use tokio::{
     time::{Instant, sleep_until, timeout},
 };
 
-/// How long a holder has for a request, and how much longer for each MiB that it has delivered.
+/// How long a holder has for a request at first, and how much longer for each MiB that it has delivered.
 const ANSWER_TIME: Duration = Duration::from_millis(400);
 const TIME_PER_MIB: Duration = Duration::from_millis(100);
 /// How long it has to say which parts it has. It may first have to store the batch itself.
@@ -89,6 +89,8 @@ struct Gathering<'a> {
     demotions: &'a Demotions,
     missing: BTreeSet<u32>,
     parts_per_request: usize,
+    /// How long the next holder has. It grows whenever one is late, as this member's own link may be full.
+    patience: Duration,
     /// In the order in which they came, but a holder that is late goes last.
     offers: Vec<Offer>,
     open_queries: usize,
@@ -108,6 +110,7 @@ pub async fn gather(
         demotions,
         parts_per_request: missing.len().div_ceil(SHARES),
         missing,
+        patience: ANSWER_TIME,
         offers: Vec::new(),
         open_queries: 0,
         answers: SelectAll::new(),
@@ -160,6 +163,7 @@ impl Gathering<'_> {
     fn pass_over_the_late(&mut self) {
         let is_late = |it: &mut Offer| !it.asked.is_empty() && it.deadline <= Instant::now();
         for offer in Vec::from_iter(self.offers.extract_if(.., is_late)) {
+            self.patience += ANSWER_TIME / SHARES as u32;
             self.demotions.add(&*self.holders[offer.holder]);
             self.offers.push(Offer { asked: BTreeSet::new(), was_late: true, ..offer });
         }
@@ -178,7 +182,7 @@ impl Gathering<'_> {
             let (numbers, place) = (Vec::from_iter(numbers.copied()), offer.holder);
             if !numbers.is_empty() {
                 offer.asked = numbers.iter().copied().collect();
-                offer.deadline = Instant::now() + ANSWER_TIME;
+                offer.deadline = Instant::now() + self.patience;
                 unasked.retain(|number| !offer.asked.contains(number));
                 let parts = self.holders[place].parts(self.height, numbers);
                 self.answers.push(parts.map(move |part| Answer::Part(place, part)).boxed());
