@@ -34,7 +34,7 @@ codec_of_fields!(Checkpoint { tc, state, recovery_nonces, history, earlier_expir
 
 /// Nothing, or a file and then its length, which end the checkpoint.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct NextFile(Option<Bytes>);
+pub(crate) struct NextFile(pub Option<Bytes>);
 
 impl NextFile {
     pub fn of(block: &Block) -> Self {

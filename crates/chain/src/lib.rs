@@ -18,6 +18,7 @@
 //! | `bound.rs` | which batches a member needs | R18 |
 //! | `checkpoint.rs`, `start.rs` | where a member with an empty disk may start | R4 |
 //! | `durable.rs`, `body.rs` | what a disk must keep | S10 |
+//! | `bridge.rs` | the batches that operators certify by hand in a restart | Z4, Z8 |
 
 mod assembly;
 mod ballot;
@@ -25,6 +26,7 @@ mod bare;
 mod block;
 mod body;
 mod bound;
+mod bridge;
 mod bundle;
 mod bundle_version;
 mod checkpoint;
@@ -56,6 +58,7 @@ pub use ballot::{Ballot, BlockId};
 pub use bare::BareEntries;
 pub use block::{Block, RecoveryNonce};
 pub use bound::HistoryBound;
+pub use bridge::{Bridge, Outcome};
 pub use bundle::{Bundle, BundleRef, Cursor};
 pub use checkpoint::Checkpoint;
 pub use contents::Contents;

@@ -4,7 +4,7 @@ use larkspur_harness::cluster::{Cluster, Options};
 use serde_json::json;
 
 use crate::{
-    common::{Advise, Output, Result},
+    common::{Advise, Output, ParameterArgs, Result},
     scheme::SchemeArg,
     trial,
 };
@@ -34,6 +34,8 @@ pub struct Args {
     ledger: trial::LedgerArgs,
     #[command(flatten)]
     scheme: SchemeArg,
+    #[command(flatten)]
+    parameters: ParameterArgs,
 }
 
 #[tokio::main(worker_threads = 1)]
@@ -44,6 +46,7 @@ pub async fn run(args: Args, output: Output) -> Result {
         dir: args.dir,
         copies: args.copies.of(args.members.into())?,
         scheme: args.scheme.scheme,
+        parameters: args.parameters.into(),
         may_stall_ledger: false,
         anvil: args.ledger.anvil(),
         ..Options::new(env::current_exe()?, args.members)

@@ -15,6 +15,7 @@ mod host;
 mod init;
 mod load;
 mod member;
+mod restart;
 mod run_args;
 mod scheme;
 mod setup;
@@ -58,6 +59,7 @@ enum Command {
     // For operators.
     Setup(setup::Args),
     Member(member::Args),
+    Restart(restart::Args),
     #[command(flatten)]
     Operator(OperatorCommand),
     // For trying and testing.
@@ -101,6 +103,7 @@ fn run(command: Command, output: Output) -> Result {
         // For operators.
         Command::Setup(args) => setup::run(args, output),
         Command::Member(args) => member::run(args),
+        Command::Restart(args) => restart::run(args, output),
         Command::Operator(command) => command.run(output),
         // For trying and testing.
         Command::Demo(args) => demo::run(args, output),

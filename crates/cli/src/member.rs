@@ -66,6 +66,10 @@ pub async fn run(args: Args) -> Result {
         Err(RunError::Superseded(binary)) => return take_over(binary, &informed),
         Err(RunError::Upgrade(_)) => "see \"Upgrade\" in docs/operate/changes.md",
         Err(RunError::Copies(_)) => "see docs/operate/copies.md",
+        Err(RunError::Sealed(_)) => {
+            "it must never run again, so leave that file: start your new member instead. See \
+             docs/operate/restart.md"
+        }
         Err(RunError::Halt(_)) => "keep the data as it is, and see docs/operate/evidence.md",
         Err(RunError::Disk(_)) => "make room or repair the disk, then start the member again",
         // These come before the store is opened, which may upgrade it.

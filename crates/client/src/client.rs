@@ -47,6 +47,7 @@ impl Client {
             runtime: Handle::current(),
             newest_seen: Default::default(),
             searches: Default::default(),
+            lookout: Default::default(),
         });
         Ok(Self { network, driver: Arc::default(), runtime: Handle::current() })
     }

@@ -94,7 +94,10 @@ impl Client {
     /// while the committee works. It outlasts an unreachable ledger, and has no deadline.
     pub async fn wait_fate(&self, transaction: &Transaction) -> Result<Fate, Error> {
         let known = |fate| (fate != Fate::Unknown).then_some(fate);
-        poll(|| async { self.fate(transaction).await.map(known) }).await
+        tokio::select! {
+            fate = poll(|| async { self.fate(transaction).await.map(known) }) => fate,
+            never = self.mind_restarts(None) => match never {},
+        }
     }
 
     /// For a caller that has only an id: waits until it is final, or gives `None` once the settled

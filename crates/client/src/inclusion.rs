@@ -9,8 +9,8 @@ use larkspur_api::{
 };
 use larkspur_proof::{
     CertificateKind, Claim, ClaimedEntry, Committee, Committees, Digest, Evidence, FinalRound,
-    ForcedProof, ForcedReceipt, Header, Position, Preconfirmation, SettlementProof, TxId,
-    codec::Codec,
+    ForcedProof, ForcedReceipt, Header, Height, Position, Preconfirmation, RoundHeader,
+    SettlementProof, TxId, codec::Codec,
 };
 
 use crate::{
@@ -179,11 +179,17 @@ impl Client {
 
     /// Verifies a pre-confirmation, and checks it against the ledger. It needs no member. A false
     /// one gives [`Contradiction::Refuted`], with evidence, at the latest once the ledger has
-    /// settled a batch with its log time or a later one.
+    /// settled a batch with its log time or a later one. One whose position a restart has kept is not
+    /// false, although its proof then has another header.
     pub async fn check(&self, preconfirmation: &Preconfirmation) -> Result<Inclusion, Error> {
-        let certified = self.verify_or_refute(preconfirmation).await?;
+        let certified = match self.verify_or_refute(preconfirmation).await {
+            Err(Error::Contradiction(it)) if matches!(*it, Contradiction::Refuted { .. }) => {
+                return self.kept_by_a_restart(preconfirmation).await?.ok_or((*it).into());
+            }
+            verified => verified?,
+        };
         // Asked first, so that the look-ups see at least what this round settled.
-        let round = self.ledger_status().await?.final_round;
+        let round = self.ledger_status().await?.final_round.map(|round| round.header);
         let (mut inclusion, mut rival, mut of_another_epoch) = (None, None, None);
         for key in [Key::Position(certified.position()), Key::Id(certified.id)] {
             let found = match self.ledger_inclusion(key).await {
@@ -195,7 +201,10 @@ impl Client {
                 found => found?,
             };
             match found {
-                Some(ledger) if !ledger.agrees_with(&certified) => {
+                Some(ledger)
+                    if !ledger.agrees_with(&certified)
+                        && !self.is_in_a_bridge(&ledger, &certified, round.as_ref()).await? =>
+                {
                     match self.claim_of(&ledger).await? {
                         Some(claim) if epoch_of(&claim) == certified.header().epoch => {
                             self.refute(&certified, claim).await?;
@@ -208,9 +217,12 @@ impl Client {
             }
         }
         let header = &certified.header();
-        if let Some(round) = round.map(|round| round.header)
-            && !matches!(inclusion, Some(Inclusion::Settled(_)))
+        if let Some(round) = round
+            && !inclusion.as_ref().is_some_and(|it| it.is_final() || it.header() != Some(header))
             && (round.settled_height >= header.height || round.rules_out(header))
+            // A bridge may take several rounds to settle, and has yet to reach this position (Z9).
+            && (certified.position() < round.settled_head
+                || self.windows_if_stalled(&round).await?.is_empty())
         {
             let settled = self.settled_header(header.height.min(round.settled_height)).await?;
             self.refute(&certified, settled.into()).await?;
@@ -224,6 +236,44 @@ impl Client {
                 Err(Contradiction::Displaced { certified, ledger: ledger.into() }.into())
             }
             None => Ok(inclusion.unwrap_or(Inclusion::Certified(certified))),
+        }
+    }
+
+    /// Whether `found` has the id and the position of `held` under another header, and as of `round` a
+    /// restart may explain that (Z9). Otherwise the two headers prove a fork.
+    async fn is_in_a_bridge(
+        &self,
+        found: &Inclusion,
+        held: &Preconfirmation,
+        round: Option<&RoundHeader>,
+    ) -> Result<bool, Error> {
+        let is_in_place = (found.id(), found.position()) == (&held.id, held.position());
+        let Some(round) = round.filter(|_| is_in_place) else { return Ok(false) };
+        if !self.windows_if_stalled(round).await?.is_empty() {
+            return Ok(true);
+        }
+        if round.settled_height == Height(0) {
+            return Ok(false);
+        }
+        let settled = self.settled_header(round.settled_height).await?;
+        Ok(settled.header.closes_epoch() || settled.header.epoch > held.header().epoch)
+    }
+
+    /// What the ledger has at the position of `held`, whose header cannot lead to its epoch's closing
+    /// header, if that is the same transaction.
+    async fn kept_by_a_restart(&self, held: &Preconfirmation) -> Result<Option<Inclusion>, Error> {
+        let round = self.ledger_status().await?.final_round;
+        let closing = self.closing_against(&held.clone().into());
+        match self.ledger_inclusion(Key::Position(held.position())).await {
+            Ok(Some(found)) => Ok(Some(found).filter(|it| *it.id() == held.id)),
+            Ok(None)
+                if round.map(|it| it.header.settled_height)
+                    < closing.map(|it| it.certified.header().height) =>
+            {
+                Err(Refusal::new(Code::Pending, "the end of its epoch has not settled yet").into())
+            }
+            Err(error) if error.code() != Some(Code::Void) => Err(error),
+            Ok(None) | Err(_) => Ok(None),
         }
     }
 
@@ -311,17 +361,25 @@ impl Client {
     }
 
     /// [`Self::check`]s a pre-confirmation until it has settled. Like the other waits, it outlasts
-    /// an unreachable ledger and has no deadline of its own.
+    /// an unreachable ledger and has no deadline of its own. If a restart's window opens meanwhile, it
+    /// logs a warning, and [presents](Self::present) the pre-confirmation.
     pub async fn wait_honoured(
         &self,
         preconfirmation: &Preconfirmation,
     ) -> Result<SettlementProof, Error> {
-        poll(|| async { Ok(settled(self.check(preconfirmation).await?)) }).await
+        tokio::select! {
+            proof = poll(|| async { Ok(settled(self.check(preconfirmation).await?)) }) => proof,
+            never = self.mind_restarts(Some(preconfirmation)) => match never {},
+        }
     }
 
-    /// Waits until the transaction is behind the settled head.
+    /// Waits until the transaction is behind the settled head. It logs a warning if a restart's window
+    /// opens meanwhile.
     pub async fn wait_settled(&self, key: Key) -> Result<SettlementProof, Error> {
-        poll(|| self.settlement_proof(key)).await
+        tokio::select! {
+            proof = poll(|| self.settlement_proof(key)) => proof,
+            never = self.mind_restarts(None) => match never {},
+        }
     }
 
     /// The proof that [`Self::wait_settled`] waits for, if there is one yet. On Ethereum only a
@@ -416,6 +474,6 @@ fn epoch_of(claim: &Claim) -> u64 {
     claim.certified.header().epoch
 }
 
-fn settled(inclusion: Inclusion) -> Option<SettlementProof> {
+pub(crate) fn settled(inclusion: Inclusion) -> Option<SettlementProof> {
     if let Inclusion::Settled(proof) = inclusion { Some(proof) } else { None }
 }

@@ -235,7 +235,8 @@ impl Client {
         if certified.header.height == height { Ok(certified) } else { Err(Error::UNRELATED_PROOF) }
     }
 
-    async fn settled_batch(&self, height: Height) -> Result<Batch, Error> {
+    /// The batch that the ledger serves at a height that it has settled. Its certificate is verified.
+    pub async fn settled_batch(&self, height: Height) -> Result<Batch, Error> {
         let read = async {
             let request = v1::ReadRequest { from_height: height.0, count: 1 };
             let mut batches = self.network.ledger().read(request).await?.into_inner();

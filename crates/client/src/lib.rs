@@ -17,6 +17,7 @@ mod order;
 mod pages;
 mod paid;
 mod reanchor;
+mod restart;
 mod roster;
 mod search;
 mod sender_key;

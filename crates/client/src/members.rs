@@ -177,8 +177,9 @@ impl Client {
         self.verify_known(claimed).await
     }
 
-    /// `claimed`, verified, though perhaps with another certificate for the same header.
-    pub(crate) async fn verify(&self, claimed: Preconfirmation) -> Result<Preconfirmation, Error> {
+    /// `claimed`, verified, though perhaps with another certificate for the same header. It fetches
+    /// any closing proofs that this needs, and does not ask whether the ledger agrees.
+    pub async fn verify(&self, claimed: Preconfirmation) -> Result<Preconfirmation, Error> {
         self.network.watch_ledger();
         self.network.catch_up_from_anyone(claimed.header().epoch).await?;
         self.verify_known(claimed).await

@@ -95,6 +95,7 @@ pub(crate) struct Network {
     pub ledger_watch: LedgerWatch,
     pub newest_seen: watch::Sender<NewestSeen>,
     pub searches: Searches,
+    pub lookout: tokio::sync::Mutex<crate::restart::Lookout>,
     pub runtime: Handle,
 }
 

@@ -8,13 +8,14 @@ use larkspur_proof::{
     FinalRound, Header, Height, Preconfirmation, SettlementProof, codec::Codec, merkle::Path,
 };
 
-use crate::{Client, Error};
+use crate::{Client, Error, inclusion::settled};
 
 impl Client {
     /// The verified settlement proof of each pre-confirmation, or `None` if it is not settled yet.
     ///
     /// It asks the ledger, or the follower at [`Options::ledger_url`](crate::Options::ledger_url). If
-    /// the settled log contradicts one of them, it fails as [`Self::check`] does.
+    /// the settled log contradicts one of them, it fails as [`Self::check`] does. While a restart's
+    /// [window is open](Self::open_window), it logs a warning.
     pub async fn settle(
         &self,
         held: &[Preconfirmation],
@@ -45,8 +46,12 @@ impl Client {
                 for number in numbers {
                     let Preconfirmation { id, entry, ref path, .. } = held[number];
                     let header = held[number].header();
-                    if proved.replace(header) != Some(header) {
-                        self.check_header_path(&held[number], &round, &header_path).await?;
+                    if proved != Some(header) {
+                        if !self.is_header_settled(header, &round, &header_path).await? {
+                            proofs[number] = Some(self.under_another_header(&held[number]).await?);
+                            continue;
+                        }
+                        proved = Some(header);
                     }
                     header.check_entry(&id, entry, path)?;
                     let (round, header) = (round.clone(), header.clone());
@@ -61,12 +66,12 @@ impl Client {
         if !by_height.is_empty()
             && let Some(round) = self.ledger_status().await?.final_round
         {
-            let unsettled = by_height.into_values().flatten().map(|number| &held[number]);
-            for suspect in
-                Vec::from_iter(unsettled.filter(|it| round.header.rules_out(it.header())))
-            {
-                self.check(suspect).await?;
+            for number in Vec::from_iter(by_height.into_values().flatten()) {
+                if round.header.rules_out(held[number].header()) {
+                    proofs[number] = settled(self.check(&held[number]).await?);
+                }
             }
+            self.look_for_a_window(&round.header).await;
         }
         Ok(())
     }
@@ -90,19 +95,24 @@ impl Client {
         Ok(Some((round, paths.collect::<Result<_, _>>()?)))
     }
 
-    async fn check_header_path(
+    async fn is_header_settled(
         &self,
-        held: &Preconfirmation,
+        header: &Header,
         round: &FinalRound,
         path: &Path,
-    ) -> Result<(), Error> {
-        let (header, round) = (held.header(), &round.header);
-        if !header.is_in_history(path, round.settled_height.0, &round.settled_root) {
-            // Either the server has lied, or the committee has.
-            self.check(held).await?;
-            return Err(Error::UNRELATED_PROOF);
+    ) -> Result<bool, Error> {
+        if !header.is_in_history(path, round.header.settled_height.0, &round.header.settled_root) {
+            return Ok(false);
         }
         self.catch_up_with_ledger(header).await?;
-        Ok(header.check_settled(&self.network.certificates.nearest(header))?)
+        header.check_settled(&self.network.certificates.nearest(header))?;
+        Ok(true)
+    }
+
+    /// The server's path does not fit the header of `held`. Either a restart has kept its position
+    /// under another (Z8), or the server has lied, or the committee has.
+    async fn under_another_header(&self, held: &Preconfirmation) -> Result<SettlementProof, Error> {
+        let proof = settled(self.check(held).await?);
+        proof.filter(|it| it.header != *held.header()).ok_or(Error::UNRELATED_PROOF)
     }
 }

@@ -13,6 +13,7 @@ mod force;
 mod ledger;
 mod order;
 mod pay;
+pub mod present;
 mod reanchor;
 mod receipt;
 mod reconcile;

@@ -13,7 +13,7 @@ use serde_json::json;
 
 use crate::{
     common::{Advise, Exit, Failure, Output, Result, TrustArgs, once_caught_up},
-    user,
+    present, user,
 };
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -21,7 +21,8 @@ const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// Turn many pre-confirmations into settlement proofs
 ///
 /// It writes NAME.lksp beside each NAME.lkpc whose batch is settled, and exits with 5 if some are not
-/// yet. It is safe to run again.
+/// yet. It is safe to run again. If the committee is being restarted it says so, and with --wait it
+/// presents them.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  larkspur settle --wait payments/")]
 pub struct Args {
@@ -61,7 +62,14 @@ pub async fn run(args: Args, output: Output) -> Result {
         }
         Ok(())
     };
-    report(total, &settle(&client, files, args.wait, keep).await?, output)
+    let unsettled = settle(&client, files, args.wait, keep).await?;
+    let reported = report(total, &unsettled, output);
+    match unsettled.is_empty() {
+        false if let Some(window) = client.open_window().await => {
+            reported.advise(present::describe(&window).1)
+        }
+        _ => reported,
+    }
 }
 
 /// A pre-confirmation's file, what that holds, and its verified settlement proof.
@@ -78,6 +86,7 @@ pub async fn settle(
     let mut held = Vec::from_par_iter(files.par_iter().map(|it| read(it, &known)))
         .into_iter()
         .collect::<Result<Vec<_>>>()?;
+    let mut presented_to = None;
     loop {
         let mut proofs = Vec::new();
         let outcome = once_caught_up(async || client.settle_into(&held, &mut proofs).await).await;
@@ -93,7 +102,29 @@ pub async fn settle(
         if files.is_empty() || !waits {
             return Ok(files);
         }
+        if let Some(window) = client.open_window().await
+            && presented_to.replace(window.terms) != Some(window.terms)
+        {
+            present_all(client, &files, &held).await;
+        }
         tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// A wait presents what it waits for (Z3). It goes on after a failure, as a position may be kept anyway.
+async fn present_all(client: &Client, files: &[PathBuf], held: &[Preconfirmation]) {
+    let mut whole = Vec::new();
+    for (file, one) in files.iter().zip(held) {
+        match present::presentable(file, one.clone(), client).await {
+            Ok(one) => whole.push(one),
+            Err(_) => {
+                tracing::error!(file = %file.display(), "cannot present it: see `larkspur restart present`")
+            }
+        }
+    }
+    match client.present(&whole).await {
+        Ok(_) => tracing::warn!("presented {} pre-confirmations to the restart", whole.len()),
+        Err(error) => tracing::error!(%error, "cannot present: see `larkspur restart present`"),
     }
 }
 
@@ -108,7 +139,7 @@ pub fn report(total: usize, unsettled: &[PathBuf], output: Output) -> Result {
 }
 
 /// The certificate is not checked, as a settlement proof does not rest on it.
-fn read(path: &Path, known: &Committees) -> Result<Preconfirmation> {
+pub(crate) fn read(path: &Path, known: &Committees) -> Result<Preconfirmation> {
     let bytes = user::read_unwrapped(path)?;
     if !bytes.starts_with(b"LKPC") {
         let error = anyhow!(

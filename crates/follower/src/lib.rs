@@ -33,7 +33,7 @@ use futures::future::{self, FutureExt};
 use larkspur_api::server::{self, Server};
 use larkspur_base::{Backend, refetch};
 use larkspur_chain::Validator;
-use larkspur_proof::Header;
+use larkspur_proof::{Header, restart::Window};
 use larkspur_store::{DirectoryRole, Ids, Store, Writer};
 use tokio::{net::TcpListener, sync::watch};
 
@@ -120,12 +120,38 @@ impl Follower {
         }
         if shared.config.role == Role::Watcher {
             tasks.push(shared.post().map(Ok).boxed());
+        } else {
+            tasks.push(shared.post_to_restarts().map(Ok).boxed());
         }
         future::select_all(tasks).await.0
     }
 }
 
 impl Shared {
+    /// The window (Z3): it may have the last copy of a batch. A restart would replace that batch, and
+    /// leave this follower on a dead branch.
+    async fn post_to_restarts(&self) -> Infallible {
+        loop {
+            self.until_a_window(true).await;
+            tracing::warn!("the committee is being restarted: posting what the ledger lacks");
+            tokio::select! {
+                never = self.post() => match never {},
+                () = self.until_a_window(false) => {}
+            }
+        }
+    }
+
+    async fn until_a_window(&self, is_open: bool) {
+        loop {
+            tokio::time::sleep(self.config.poll_interval).await;
+            let Some(round) = self.final_round.read().clone() else { continue };
+            let windows = self.client.windows_if_stalled(&round.header).await;
+            if windows.is_ok_and(|all| all.iter().any(Window::is_open) == is_open) {
+                return;
+            }
+        }
+    }
+
     /// The stand-in refuses a log that breaks a rule. A contract cannot tell, so an alarm stops the
     /// posts (U4). Either side of a fork may be posted: that is how the ledger comes to decide it.
     async fn post(&self) -> Infallible {

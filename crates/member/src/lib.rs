@@ -28,6 +28,7 @@ mod pruning;
 mod readiness;
 mod reload;
 mod remote_shares;
+pub mod restart;
 mod run;
 mod serving;
 mod sizing;

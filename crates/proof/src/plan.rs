@@ -49,6 +49,48 @@ pub struct Endorsement {
 
 codec_of_fields!(Endorsement { member, nonce, signature });
 
+impl Endorsement {
+    /// That of the member of `committee` that has this identity key, for the plan with this digest.
+    pub(crate) fn sign(
+        (side, domain): (Side, Domain),
+        committee: &Committee,
+        plan: &Digest,
+        key: &SecretKey,
+        nonce: u128,
+    ) -> Result<Self, PlanError> {
+        let mut members = committee.ids().zip(&committee.file().members);
+        let own = members.find(|(_, entry)| entry.identity_key == key.public());
+        let (member, _) = own.ok_or(PlanError::NotAMember(side))?;
+        Ok(Self { member, nonce, signature: key.sign(domain, &statement(plan, nonce)) })
+    }
+
+    /// Checks that these are from a quorum of `committee`, in order, and that none is bad.
+    pub(crate) fn check_all(
+        all: &[Self],
+        (side, domain): (Side, Domain),
+        committee: &Committee,
+        plan: &Digest,
+    ) -> Result<(), PlanError> {
+        if !all.is_sorted_by(|a, b| a.member < b.member) {
+            return Err(PlanError::Misnumbered(side));
+        }
+        for Self { member, nonce, signature } in all {
+            let entry = committee.member(*member).ok_or(PlanError::Misnumbered(side))?;
+            if !entry.identity_key.verify(domain, &statement(plan, *nonce), signature) {
+                return Err(PlanError::BadSignature { side, name: entry.name.clone() });
+            }
+        }
+        let (signers, quorum) = (all.len(), committee.quorum());
+        if signers < quorum {
+            let members = committee.ids().zip(&committee.file().members);
+            let missing = members.filter(|(member, _)| all.iter().all(|it| it.member != *member));
+            let missing = missing.map(|(_, entry)| entry.name.clone()).collect();
+            return Err(PlanError::TooFewSigners { side, signers, quorum, missing });
+        }
+        Ok(())
+    }
+}
+
 /// Which committee an endorsement is from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Side {
@@ -142,6 +184,21 @@ pub enum PlanError {
     /// Two plans that differ in more than their signatures cannot be merged.
     #[error("these are two different plans")]
     Different,
+    /// A restart's window is too short (Z3).
+    #[error(
+        "a window must last for two rounds, and for the greatest lifetime, which is {} s",
+        lifetime_ms.div_ceil(1_000)
+    )]
+    ShortWindow {
+        /// The greatest lifetime of a transaction.
+        lifetime_ms: u32,
+    },
+    /// A restart's next committee has a key of the current one (Z1).
+    #[error("{0} has a key of the current committee, and a restart needs new keys for everyone")]
+    OldKeys(String),
+    /// A restart plan is not the one that its terms name.
+    #[error("the plan is damaged, or has been altered")]
+    Altered,
 }
 
 impl Plan {
@@ -169,7 +226,7 @@ impl Plan {
 
     /// The next committee, if the plan is for `current`. It checks no signature, nor the expiry.
     pub fn next(&self, current: &Committee) -> Result<Committee, PlanError> {
-        self.check_current(current)?;
+        check_current(self.epoch, self.current, current)?;
         let next = current.successor(&self.next_file).map_err(PlanError::Successor)?;
         next.check_copies().map(|()| next).map_err(PlanError::Successor)
     }
@@ -210,7 +267,7 @@ impl Plan {
     /// Checks that a block with this log time may close the epoch of `current` by this plan (N1).
     /// Returns the next committee.
     pub fn verify(&self, current: &Committee, log_time_ms: u64) -> Result<Committee, PlanError> {
-        self.check_current(current)?;
+        check_current(self.epoch, self.current, current)?;
         if log_time_ms > self.expiry_ms {
             return Err(PlanError::Expired { ago_ms: log_time_ms - self.expiry_ms });
         }
@@ -228,36 +285,9 @@ impl Plan {
         (able >= self.next(current)?.quorum()).then_some(()).ok_or(PlanError::TooFewSafetyStates)
     }
 
-    fn check_current(&self, current: &Committee) -> Result<(), PlanError> {
-        if self.epoch != current.epoch() {
-            return Err(PlanError::WrongEpoch { found: self.epoch, current: current.epoch() });
-        }
-        if self.current != current.fingerprint() {
-            let (found, current) = (self.current, current.fingerprint());
-            return Err(PlanError::WrongCommittee { found, current });
-        }
-        Ok(())
-    }
-
     fn check_endorsements(&self, side: Side, committee: &Committee) -> Result<(), PlanError> {
-        let (all, digest) = (self.endorsements(side), self.digest());
-        if !all.is_sorted_by(|a, b| a.member < b.member) {
-            return Err(PlanError::Misnumbered(side));
-        }
-        for Endorsement { member, nonce, signature } in all {
-            let entry = committee.member(*member).ok_or(PlanError::Misnumbered(side))?;
-            if !entry.identity_key.verify(side.domain(), &statement(&digest, *nonce), signature) {
-                return Err(PlanError::BadSignature { side, name: entry.name.clone() });
-            }
-        }
-        let (signers, quorum) = (self.signers(side), committee.quorum());
-        if signers.len() < quorum {
-            let members = committee.ids().zip(&committee.file().members);
-            let missing = members.filter(|(member, _)| !signers.contains(*member));
-            let missing = missing.map(|(_, entry)| entry.name.clone()).collect();
-            return Err(PlanError::TooFewSigners { side, signers: signers.len(), quorum, missing });
-        }
-        Ok(())
+        let purpose = (side, side.domain());
+        Endorsement::check_all(self.endorsements(side), purpose, committee, &self.digest())
     }
 
     fn endorse(
@@ -267,11 +297,8 @@ impl Plan {
         key: &SecretKey,
         nonce: u128,
     ) -> Result<(), PlanError> {
-        let mut members = committee.ids().zip(&committee.file().members);
-        let own = members.find(|(_, entry)| entry.identity_key == key.public());
-        let (member, _) = own.ok_or(PlanError::NotAMember(side))?;
-        let signature = key.sign(side.domain(), &statement(&self.digest(), nonce));
-        self.add(side, Endorsement { member, nonce, signature });
+        let purpose = (side, side.domain());
+        self.add(side, Endorsement::sign(purpose, committee, &self.digest(), key, nonce)?);
         Ok(())
     }
 
@@ -291,6 +318,22 @@ impl Plan {
         all.push(endorsement);
         all.sort_by_key(|it| it.member);
     }
+}
+
+/// Checks that a plan which names this epoch and fingerprint is for `committee`.
+pub(crate) fn check_current(
+    epoch: u64,
+    fingerprint: Digest,
+    committee: &Committee,
+) -> Result<(), PlanError> {
+    if epoch != committee.epoch() {
+        return Err(PlanError::WrongEpoch { found: epoch, current: committee.epoch() });
+    }
+    if fingerprint != committee.fingerprint() {
+        let (found, current) = (fingerprint, committee.fingerprint());
+        return Err(PlanError::WrongCommittee { found, current });
+    }
+    Ok(())
 }
 
 fn statement(plan: &Digest, nonce: u128) -> Vec<u8> {

@@ -13,6 +13,7 @@ use larkspur_client::{Client, Code, Options};
 use larkspur_member::{Config, KeyRing, operator, protocol};
 use larkspur_proof::{Committees, Plan, codec::Codec};
 
+pub use self::{plan::successor_of, show::changes};
 use crate::{
     common::{Advise, CommitteeArg, Exit, Failure, Output, Result, TrustArgs},
     setup::create_json,
@@ -128,11 +129,11 @@ fn read_plan(copies: &[PathBuf]) -> Result<Plan> {
     Ok(merged.context("no plan was given")?)
 }
 
-fn invalid(error: impl Into<anyhow::Error>) -> Failure {
+pub fn invalid(error: impl Into<anyhow::Error>) -> Failure {
     Failure::new(Exit::Invalid, error)
 }
 
-fn now_ms() -> u64 {
+pub fn now_ms() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
 }
 

@@ -153,20 +153,21 @@ async fn name_ledger_key(file: &mut CommitteeFile, name: Digest, client: &Client
     Ok(())
 }
 
+/// The file of the next epoch, with no change but the protocol, if another is `wanted`.
+pub fn successor_of(current: &CommitteeFile, wanted: Option<u32>) -> anyhow::Result<CommitteeFile> {
+    let protocol = current.protocol.unwrap_or(wanted.unwrap_or_else(larkspur_member::protocol));
+    ensure!(wanted.is_none_or(|it| it >= protocol), "the protocol is already {protocol}");
+    Ok(CommitteeFile {
+        version: current.version.max(CommitteeFile::VERSION_WITH_PROTOCOL),
+        epoch: current.epoch.saturating_add(1),
+        protocol: wanted.or(Some(protocol)),
+        ..current.clone()
+    })
+}
+
 impl Args {
     fn next_file(&self, current: &CommitteeFile) -> anyhow::Result<CommitteeFile> {
-        let protocol =
-            current.protocol.unwrap_or(self.protocol.unwrap_or_else(larkspur_member::protocol));
-        ensure!(
-            self.protocol.is_none_or(|it| it >= protocol),
-            "the protocol is already {protocol}"
-        );
-        let mut file = CommitteeFile {
-            version: current.version.max(CommitteeFile::VERSION_WITH_PROTOCOL),
-            epoch: current.epoch.saturating_add(1),
-            protocol: self.protocol.or(Some(protocol)),
-            ..current.clone()
-        };
+        let mut file = successor_of(current, self.protocol)?;
         self.change_members(&mut file.members)?;
         file.ledger.url = self.ledger_url.clone().unwrap_or(file.ledger.url);
         match self.copies {

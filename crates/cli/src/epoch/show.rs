@@ -68,7 +68,7 @@ impl Summary {
     }
 }
 
-fn changes(old: &CommitteeFile, new: &CommitteeFile) -> Vec<String> {
+pub fn changes(old: &CommitteeFile, new: &CommitteeFile) -> Vec<String> {
     let seat =
         |file: &CommitteeFile, name: &str| file.members.iter().position(|it| it.name == name);
     let leavers = old.members.iter().filter(|member| seat(new, &member.name).is_none());

@@ -50,7 +50,7 @@ fn open(path: &Path) -> File {
     File::options().read(true).write(true).open(path).unwrap()
 }
 
-fn flip(path: &Path, at: u64) {
+pub fn flip(path: &Path, at: u64) {
     let (file, mut byte) = (open(path), [0]);
     file.read_exact_at(&mut byte, at).unwrap();
     file.write_all_at(&[byte[0] ^ 1], at).unwrap();
@@ -69,7 +69,7 @@ fn delete(path: &Path, _: u64) {
 }
 
 /// Harms every place where the log has these bytes.
-fn harm(data: &Path, bytes: &[u8], harm: fn(&Path, u64)) {
+pub fn harm(data: &Path, bytes: &[u8], harm: fn(&Path, u64)) {
     let mut places = Vec::new();
     for path in logs(data) {
         let file = fs::read(&path).unwrap();

@@ -23,6 +23,7 @@ mod old_ledger;
 mod operators;
 mod ports;
 mod reconcile;
+mod restart;
 mod restores;
 mod schedules;
 mod schemes;

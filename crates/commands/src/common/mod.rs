@@ -23,4 +23,4 @@ pub use serving::{
     stop_signal, survive_hangups,
 };
 pub use signer::{SignerArgs, exit_without_signer};
-pub use time::parse_time;
+pub use time::{format_time, parse_time};

@@ -5,6 +5,12 @@ use chrono::{DateTime, NaiveDate, NaiveTime};
 /// A smaller number is a time in 1973 or before, and so is probably in seconds.
 const LEAST_UNIX_MS: u64 = 100_000_000_000;
 
+/// Unix milliseconds as a time in UTC, for people.
+pub fn format_time(ms: u64) -> String {
+    let time = ms.try_into().ok().and_then(DateTime::from_timestamp_millis);
+    time.map_or(format!("{ms} (Unix ms)"), |it| it.format("%Y-%m-%d %H:%M:%S UTC").to_string())
+}
+
 /// The Unix milliseconds of a date in UTC, of an RFC 3339 time, or of that number itself.
 pub fn parse_time(text: &str) -> Result<u64, String> {
     if let Ok(ms) = text.parse::<u64>() {

@@ -9,13 +9,15 @@ use larkspur_proof::{Transaction, codec::Codec};
 
 use crate::{
     common::{Advise, Exit, Failure, Output, Result, TrustArgs, once_caught_up},
+    present,
     user::{self, Held, OutArgs, Promise, Summary},
 };
 
 /// Show the committee and the ledger, or where one transaction stands
 ///
 /// Given a pre-confirmation, it also checks it against the ledger, and exits with 6 if the ledger
-/// contradicts it. With --wait, a false one ends in a file of evidence.
+/// contradicts it. With --wait, a false one ends in a file of evidence. If the committee is being
+/// restarted it says so, and with --wait it presents the pre-confirmation.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:\n  larkspur status\n  larkspur status payment.lkpc --wait")]
 pub struct Args {
@@ -93,6 +95,7 @@ pub async fn run(args: Args, output: Output) -> Result {
         }
         Some(Subject::File(path)) => match user::read_proof(path, &client).await? {
             Inclusion::Certified(preconfirmation) => {
+                let preconfirmation = present::with_transaction(path, preconfirmation);
                 let inclusion =
                     match once_caught_up(async || client.check(&preconfirmation).await).await {
                         // The ledger is away, or a follower is behind. The wait makes the same check.
@@ -101,7 +104,13 @@ pub async fn run(args: Args, output: Output) -> Result {
                         }
                         checked => checked.map_err(user::explain)?,
                     };
-                if args.show(&inclusion, output)? {
+                let waits = args.show(&inclusion, output)?;
+                if !inclusion.is_final()
+                    && let Some(window) = client.open_window().await
+                {
+                    output.progress(present::describe(&window).1);
+                }
+                if waits {
                     let proof = client.wait_honoured(&preconfirmation).await;
                     args.show(&Inclusion::Settled(proof.map_err(user::explain)?), output)?;
                 }

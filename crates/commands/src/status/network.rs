@@ -44,15 +44,19 @@ pub async fn show(client: &Client, output: Output) -> Result {
         value["speed"] = json!(slowness);
     }
     let (ledger_value, ledger_line) = describe_ledger(&ledger);
+    let window = if ledger.is_ok() { client.open_window().await } else { None };
+    let (restart, warning) = window.as_ref().map(crate::present::describe).unzip();
+    let warning = warning.map(|it| format!("\n\n{it}")).unwrap_or_default();
     output.print(
         &json!({
             "network": network, "epoch": epoch, "fingerprint": fingerprint,
             "quorum": quorum, "ready": ready, "members": member_values, "ledger": ledger_value,
+            "restart": restart,
         }),
         format_args!(
             "network {network}, committee {fingerprint} of epoch {epoch}\n\
              {ready} of {size} members are ready, and a certificate needs {quorum}\n\n{}\n\n\
-             {slow_lines}ledger: {ledger_line}",
+             {slow_lines}ledger: {ledger_line}{warning}",
             member_lines.join("\n")
         ),
     )?;

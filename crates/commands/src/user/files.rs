@@ -80,6 +80,17 @@ impl OutArgs {
         Ok(path.clone())
     }
 
+    /// Writes to `--out`, or else to `default`, unless an earlier run has left these very bytes there.
+    pub fn write_once(self, default: &str, bytes: &[u8]) -> Result<PathBuf> {
+        let (args, mib) = (self.or(default), (bytes.len() >> 20) as u64);
+        let is_there =
+            |path: &PathBuf| small_file::read_at_most(path, mib + 1).is_ok_and(|it| it == bytes);
+        match args.out.clone().filter(|path| path.is_file() && is_there(path)) {
+            Some(path) => Ok(path),
+            None => args.check().and_then(|()| args.write(None, "", bytes)),
+        }
+    }
+
     /// Saves a transaction under its own name, beside `--out` or else in the current directory.
     pub fn save_transaction(&self, transaction: &Transaction) -> Result<PathBuf> {
         // Not beside a device, such as /dev/stdout.

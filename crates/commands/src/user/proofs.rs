@@ -137,7 +137,8 @@ pub fn invalid(path: &Path, error: &Error) -> Failure {
              ledger's present key"
         }
         Error::OutsideEpoch { .. } => {
-            "do not rely on it: `larkspur evidence` names the members whose keys signed it"
+            "do not rely on it: `larkspur settle` shows whether a restart has kept its position, and \
+             `larkspur evidence` names the members whose keys signed it"
         }
         Error::WrongNetwork { .. } | Error::WrongEpoch { .. } => {
             "pass --committee with the file of the network that it was made for, if you trust that one"

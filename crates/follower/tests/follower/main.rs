@@ -15,6 +15,7 @@ mod member;
 mod merchants;
 mod mounts;
 mod readers;
+mod restarts;
 mod senders;
 mod settled;
 mod settled_history;

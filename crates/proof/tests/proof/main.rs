@@ -12,5 +12,6 @@ mod forgeries;
 mod merkle;
 mod on_chain;
 mod plans;
+mod restart;
 mod support;
 mod vectors;

@@ -1,0 +1,104 @@
+//! The ledger, as the steps of a restart use it.
+
+use std::{sync::Arc, time::Duration};
+
+use anyhow::{Context, anyhow};
+use futures::{StreamExt, TryStreamExt, stream};
+use larkspur_api::v1::PostRequest;
+use larkspur_client::{Client, Code, Error, Inclusion, Key, Options};
+use larkspur_ledger::MAX_POST_BATCHES;
+use larkspur_proof::{Batch, Committee, Height, RoundHeader, TxId, codec::Codec};
+use tokio::time::{sleep, timeout};
+
+use crate::{
+    common::{Advise, Result, TrustArgs, while_busy},
+    user::{self, explain},
+};
+
+const POLL: Duration = Duration::from_millis(250);
+const POST_TIMEOUT: Duration = Duration::from_secs(120);
+/// A post has one batch, or as many as fit in this.
+const POST_BYTES: usize = 4 << 20;
+const LOOKUPS_AT_ONCE: usize = 32;
+const LEDGER_NEEDED: &str = "a restart needs the ledger: start it, and run this again";
+
+pub struct Ledger {
+    pub client: Client,
+    url: Option<String>,
+}
+
+impl Ledger {
+    pub async fn of(trusted: &TrustArgs) -> Result<Self> {
+        Self::new(user::connect(trusted, Options::default())?, None).await
+    }
+
+    /// `url` replaces the one in the committee file.
+    pub async fn new(client: Client, url: Option<String>) -> Result<Self> {
+        if client.committee().file().ledger.contract().is_some() {
+            return Err(anyhow!("this network settles on Ethereum, where no restart is possible"))
+                .advise("see \"Limits\" in docs/operate/restart.md");
+        }
+        client.refresh_committees().await.map_err(explain).advise(LEDGER_NEEDED)?;
+        Ok(Self { client, url })
+    }
+
+    /// That of the newest epoch that it knows.
+    pub fn committee(&self) -> Arc<Committee> {
+        self.client.committees().newest().clone()
+    }
+
+    /// The newest round, and the height of the last batch that is posted.
+    pub async fn status(&self) -> Result<(RoundHeader, Height)> {
+        let status = self.client.ledger_status().await.map_err(explain).advise(LEDGER_NEEDED)?;
+        let round = status.final_round.context("the ledger has closed no round yet");
+        Ok((round.advise("wait for its first")?.header, status.posted_height))
+    }
+
+    /// The first of its newest rounds of which `holds` is true.
+    pub async fn round_once(&self, holds: impl Fn(&RoundHeader) -> bool) -> Result<RoundHeader> {
+        loop {
+            match self.status().await? {
+                (round, _) if holds(&round) => return Ok(round),
+                _ => sleep(POLL).await,
+            }
+        }
+    }
+
+    /// Posts batches of consecutive heights. Those that it has already do no harm (G2).
+    pub async fn post(&self, batches: &[Batch]) -> Result {
+        let url = self.url.clone().unwrap_or_else(|| self.committee().file().ledger.url.clone());
+        let (ledger, mut rest) = (larkspur_api::ledger_client(&url)?, batches);
+        while let Some(first) = rest.first().map(|it| it.header().height) {
+            let mut bytes = 0;
+            let fits = |batch: &&Batch| {
+                bytes += batch.data_bytes() + batch.certified.certificate.encoded_bytes();
+                bytes <= POST_BYTES
+            };
+            let some;
+            (some, rest) =
+                rest.split_at(rest.iter().take(MAX_POST_BATCHES).take_while(fits).count().max(1));
+            let batches = some.iter().map(|it| it.to_bytes().into()).collect();
+            let request = PostRequest { batches, ..PostRequest::default() };
+            let post = while_busy(async || Ok(ledger.clone().post(request.clone()).await?));
+            (timeout(POST_TIMEOUT, post).await.context("the ledger did not answer"))
+                .advise("run this again")?
+                .map_err(|it| explain(it).context(format!("cannot post from batch {first} on")))?;
+        }
+        Ok(())
+    }
+
+    /// Those of `ids` that have a position in a batch up to `base`, which has settled.
+    pub async fn settled_among(&self, ids: Vec<TxId>, base: Height) -> Result<Vec<TxId>> {
+        let look_up = async |id| {
+            let found = while_busy(async || self.client.ledger_inclusion(Key::Id(id)).await).await;
+            match found {
+                Ok(Some(Inclusion::Settled(proof))) if proof.header.height <= base => Ok(Some(id)),
+                Err(error) if error.code() != Some(Code::Void) => Err(error),
+                Ok(_) | Err(_) => Ok::<_, Error>(None),
+            }
+        };
+        let found = stream::iter(ids).map(look_up).buffer_unordered(LOOKUPS_AT_ONCE);
+        let found: Vec<_> = found.try_collect().await.map_err(explain)?;
+        Ok(found.into_iter().flatten().collect())
+    }
+}

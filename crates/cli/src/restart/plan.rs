@@ -1,0 +1,178 @@
+//! Writing a restart's plan (Z1), and showing it. Whoever writes it needs no key, and is not trusted.
+
+use std::{collections::BTreeMap, fmt, path::PathBuf};
+
+use anyhow::{Context, anyhow};
+use larkspur_chain::PartialBatch;
+use larkspur_member::restart::Stopped;
+use larkspur_proof::{
+    Committee, Digest, Endorsement, Height, MemberEntry, MemberId, Signature,
+    codec::Codec,
+    restart::{Notice, RestartPlan},
+};
+use serde::Serialize;
+
+use super::{Ledger, closed_already, gather::Gathered, invalid};
+use crate::{
+    common::{Advise, Output, Result, TrustArgs, format_time},
+    epoch::{changes, now_ms, successor_of},
+    setup::{read_json, require_legible},
+    user::{OutArgs, explain},
+};
+
+/// Step 2, for anyone: write the plan, which names the next committee
+///
+/// Every member of the next committee has new keys, from `larkspur setup member`. It gives up nothing.
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  larkspur restart plan *.json --gathered *.lkrb")]
+#[command(mut_arg("out", |it| it.help("Write the plan to this file [default: restart.lkrp]")))]
+pub struct Args {
+    /// The entry.json of each member of the next committee
+    #[arg(value_name = "ENTRY", required = true)]
+    entries: Vec<PathBuf>,
+    /// The files of `larkspur restart gather`. Their transactions keep their positions
+    #[arg(long, value_name = "FILE", num_args = 1..)]
+    gathered: Vec<PathBuf>,
+    /// How long holders have to present their pre-confirmations. At least the network's greatest lifetime
+    #[arg(long, value_name = "SECONDS", default_value_t = 7_200)]
+    window: u32,
+    /// How long the plan can be announced
+    #[arg(long, value_name = "SECONDS", default_value_t = 21_600)]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..))]
+    expires_in: u32,
+    /// The next committee's `copies` [default: the current one's]
+    #[arg(long, value_name = "N")]
+    copies: Option<u32>,
+    #[command(flatten)]
+    out: OutArgs,
+    #[command(flatten)]
+    committee: TrustArgs,
+}
+
+pub async fn run(args: Args, output: Output) -> Result {
+    let out = args.out.or("restart.lkrp");
+    out.check()?;
+    let entries = args.entries.iter().map(|it| read_json::<MemberEntry>(it, "a member's entry"));
+    let members = entries.collect::<anyhow::Result<_>>()?;
+    let ledger = Ledger::of(&args.committee).await?;
+    let mut survivors = Gathered::from_files(&args.gathered, &ledger).await?;
+    survivors.post(&ledger).await?;
+    // What it has posted may have closed an epoch.
+    ledger.client.refresh_committees().await.map_err(explain)?;
+
+    let current = ledger.committee();
+    if survivors.0.values().any(|batch| batch.header().epoch > current.epoch()) {
+        return Err(closed_already(current.epoch()));
+    }
+    let mut file = successor_of(current.file(), None)?;
+    file.members = members;
+    args.copies.into_iter().for_each(|copies| file.set_copies(copies));
+    let round_ms = ledger.client.ledger_status().await.map_err(explain)?.round_length.as_millis();
+    let window_ms = u64::from(args.window) * 1_000;
+    // A tenth fewer than fit, as rounds may close a little late.
+    let rounds = (u128::from(window_ms) * 9 / 10 / round_ms.max(1)).max(2);
+    let window = (window_ms, rounds.try_into().unwrap_or(u32::MAX));
+    let contents = (serde_json::to_vec(&file)?.into(), survivors.encodings());
+    let expiry_ms = now_ms() + u64::from(args.expires_in) * 1_000;
+    let plan = RestartPlan::new(&current, contents, window, expiry_ms);
+
+    let summary = Summary::of(&plan, &current)?;
+    let path = out.write(None, "lkrp", &plan.to_bytes())?;
+    let next =
+        format!("Send {} to every operator, for `larkspur restart approve`.", path.display());
+    output.print(&summary, format_args!("{summary}\n{next}"))
+}
+
+/// The plan's surviving batches, verified.
+pub fn survivors(plan: &RestartPlan, current: &Committee) -> Result<Vec<PartialBatch>> {
+    let decode = |bytes| {
+        let batch = PartialBatch::from_bytes(bytes)?;
+        batch.certified().verify(current).map(|()| batch)
+    };
+    let all =
+        plan.survivors.iter().cloned().map(decode).collect::<std::result::Result<Vec<_>, _>>();
+    let all = all.context("a surviving batch of the plan does not verify").map_err(invalid)?;
+    match all.iter().any(|batch| batch.header().closes_epoch()) {
+        true => Err(closed_already(current.epoch())),
+        false => Ok(all),
+    }
+}
+
+/// How many of a member's batches after `height` the plan lacks, or lacks a part of that the member has.
+pub fn left_out(
+    plan: &RestartPlan,
+    current: &Committee,
+    stopped: &Stopped,
+    height: Height,
+) -> Result<usize> {
+    let (listed, mut count) = (survivors(plan, current)?, 0);
+    let listed = BTreeMap::from_iter(listed.iter().map(|it| (it.header().digest(), it)));
+    for own in stopped.batches_after(height) {
+        let own = own?;
+        let has_all =
+            |it: &&PartialBatch| it.bare_parts().all(|part| own.bare_parts().any(|it| it == part));
+        count += usize::from(!listed.get(&own.header().digest()).is_some_and(has_all));
+    }
+    Ok(count)
+}
+
+#[derive(Serialize)]
+pub struct Summary {
+    digest: Digest,
+    closes_epoch: u64,
+    expiry_ms: u64,
+    window_ms: u64,
+    window_rounds: u32,
+    next_fingerprint: Digest,
+    members: usize,
+    surviving_batches: usize,
+    changes: Vec<String>,
+}
+
+impl Summary {
+    /// It fails for a plan that could not be carried out, or whose names could hide a change.
+    pub fn of(plan: &RestartPlan, current: &Committee) -> Result<Self> {
+        let (terms, next) = (plan.terms, plan.next(current).map_err(invalid)?);
+        require_legible(next.file()).map_err(invalid)?;
+        let any = Endorsement { member: MemberId(0), nonce: 0, signature: Signature([0; _]) };
+        let bytes = Notice { terms, approvals: vec![any; current.quorum()] }.to_bytes().len();
+        let limit = current.parameters().max_payload_bytes as usize;
+        if bytes > limit {
+            return Err(anyhow!("the notice has {bytes} bytes, and a payload at most {limit}"))
+                .advise("see \"Limits\" in docs/operate/restart.md");
+        }
+        Ok(Self {
+            digest: terms.digest(),
+            closes_epoch: terms.epoch,
+            expiry_ms: terms.expiry_ms,
+            window_ms: terms.window_ms,
+            window_rounds: terms.window_rounds,
+            next_fingerprint: next.fingerprint(),
+            members: next.size(),
+            surviving_batches: survivors(plan, current)?.len(),
+            changes: changes(current.file(), next.file()),
+        })
+    }
+}
+
+impl fmt::Display for Summary {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { digest, closes_epoch, members, surviving_batches, window_rounds, .. } = self;
+        let (expiry, seconds) = (format_time(self.expiry_ms), self.window_ms / 1_000);
+        writeln!(f, "digest {digest}")?;
+        writeln!(
+            f,
+            "The plan closes epoch {closes_epoch} by hand. It can be announced until {expiry}."
+        )?;
+        writeln!(
+            f,
+            "Holders then have {seconds} s, and {window_rounds} rounds or more, to present their pre-confirmations."
+        )?;
+        writeln!(
+            f,
+            "It keeps the transactions of {surviving_batches} batches that the ledger cannot take."
+        )?;
+        writeln!(f, "The next committee has {members} members.\n")?;
+        self.changes.iter().try_for_each(|change| writeln!(f, "  {change}"))
+    }
+}

@@ -1,0 +1,203 @@
+//! Signing a restart (Z5), which seals the member (Z6). This is the only step that cannot be undone.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, anyhow};
+use larkspur_member::restart::{Loss, Stopped};
+use larkspur_proof::{
+    Committee, MemberSet, PlanError, Side,
+    restart::{MemberShares, Seal},
+};
+use serde_json::json;
+
+use super::{
+    Own, PlanArg, closed_already, closing::Closing, invalid, names, plan::left_out, read, refused,
+    write,
+};
+use crate::{
+    common::{Advise, Output, Result},
+    user::OutArgs,
+};
+
+/// Step 5, for every operator, once the window has ended: show what is given up, and with --abandon sign
+///
+/// Those whose members have lost data sign first, with --lost. The others need f+1 of their files.
+/// A member that has signed never starts again. It is safe to run this again.
+#[derive(clap::Args)]
+#[command(
+    after_help = "Examples:\n  larkspur restart sign restart.lkrp --config old/member.toml --lost\n  \
+    larkspur restart sign restart.lkrp *.lkrs --config old/member.toml"
+)]
+#[command(mut_arg("out", |it| it.help("Write the shares to this file [default: NAME.lkrs, after your member]")))]
+pub struct Args {
+    #[command(flatten)]
+    plan: PlanArg,
+    /// The files of operators who have signed with --lost
+    #[arg(value_name = "SHARES")]
+    shares: Vec<PathBuf>,
+    /// Your old member's configuration file
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// Declare that your member has lost its data. Its disks must bear that out
+    // There is no gain to measure. Off because a disk that is merely not mounted looks lost too. Use it
+    // once you have looked for every copy (journal 2920).
+    #[arg(long)]
+    lost: bool,
+    /// Give up what this has listed, and seal your member for good
+    // There is no gain to measure. Off because it loses confirmations, and evidence may then name you.
+    // Use it once you have read the list (journal 2920).
+    #[arg(long)]
+    abandon: bool,
+    /// Sign although another plan was announced first
+    // There is no gain to measure. Off because operators who sign different plans can block both. Use it
+    // if all agree that the first cannot be carried out (journal 2920).
+    #[arg(long)]
+    skip_earlier_plan: bool,
+    #[command(flatten)]
+    out: OutArgs,
+}
+
+pub async fn run(args: Args, output: Output) -> Result {
+    let (plan, own) = (args.plan.read()?, Own::load(&args.config)?);
+    let (stopped, ledger) = (own.stopped()?, own.ledger().await?);
+    let closing = Closing::of(&plan, &ledger).await?;
+    let current = ledger.committee();
+    let seat = own.keys.seat_in(&current).ok_or(PlanError::NotAMember(Side::Current));
+    let seat = seat.map_err(invalid).advise("give --config your old member's file")?;
+    if let Some(earlier) = closing.earlier_plan.filter(|_| !args.skip_earlier_plan) {
+        return Err(refused(anyhow!("the plan with the digest {earlier} was announced first"))
+            .advise(
+                "sign that one. Only if all operators agree to drop it, pass --skip-earlier-plan",
+            ));
+    }
+    if stopped.knows_the_end_of(current.epoch())? {
+        return Err(closed_already(current.epoch()));
+    }
+    let was_sealed = check_seals(&stopped, &closing)?;
+    // Then the ledger has taken the bridge in the place of whatever this member holds.
+    if closing.newest.settled_height == closing.base {
+        require_nothing_to_post(&stopped, &closing)?;
+    }
+    let loss = stopped.loss(closing.base)?.or(was_sealed.then_some(Loss::Sealed));
+    let declared = read_shares(&args.shares, &current, &closing.seal)?;
+    let declared = declared.iter().filter(|it| it.has_lost).map(|it| it.member).collect();
+    check_right_to_sign(args.lost, loss, &current, declared)?;
+
+    let (base, signed) = (closing.base, stopped.signed_through());
+    let mut own_part = match loss {
+        Some(Loss::SafetyState) => {
+            "  whatever your member has signed after that, which it has forgotten\n".into()
+        }
+        _ if signed > base => {
+            format!("  the headers {} to {signed}, which your member has signed\n", base.next())
+        }
+        _ => String::new(),
+    };
+    if let count @ 1.. = left_out(&plan, &current, &stopped, base)? {
+        own_part += &format!(
+            "  {count} batches that your member has, and the plan lacks in whole or in part\n"
+        );
+    }
+    output.print(&closing.summary, format_args!("{}{own_part}", closing.summary))?;
+    if !args.abandon {
+        return Err(refused(anyhow!("nothing was signed")).advise(
+            "to give that up, add --abandon. Your member then never starts again, and whoever loses \
+             a confirmation gets evidence that may name you",
+        ));
+    }
+    stopped
+        .seal(&closing.seal)
+        .advise("nothing was signed: make that place writable, and run this again")?;
+    let mut shares = Vec::new();
+    for digest in closing.seal.digests() {
+        let share = seat.keys.share(&digest).await;
+        shares.push(share.advise("start your member's signer, and run this again")?);
+    }
+    let name = &current.file().members[seat.me.index()].name;
+    let shares =
+        MemberShares::new(&closing.seal, (seat.me, &seat.keys.identity()), shares, args.lost);
+    let path = write(args.out, (name, "lkrs"), &shares)?;
+    let text = format!("Signed and sealed. Send {} to every other operator.", path.display());
+    output.print(&json!({ "file": path, "has_lost": args.lost }), text)
+}
+
+/// The seal (Z6): a member signs another closing header only once a final round rules the first out.
+/// Says whether it has a seal.
+fn check_seals(stopped: &Stopped, closing: &Closing) -> Result<bool> {
+    let seals =
+        stopped.seals().advise("every copy of the seal is damaged, so this member cannot sign")?;
+    let binds = |seal: &&Seal| **seal != closing.seal && !seal.is_ruled_out_by(&closing.newest);
+    match seals.iter().find(binds).map(|it| it.closing.digest()) {
+        Some(other) => Err(refused(anyhow!(
+            "your member has signed the closing header {other}, which can still settle"
+        ))
+        .advise("finish that restart, with its own plan")),
+        None => Ok(!seals.is_empty()),
+    }
+}
+
+/// Who signs (Z5): nobody who could post the batch after the base.
+fn require_nothing_to_post(stopped: &Stopped, closing: &Closing) -> Result {
+    let next = stopped.batches_after(closing.base).next().transpose()?;
+    let parent = closing.batches[0].header.parent;
+    match next.filter(|it| it.header().parent == parent && it.bare_parts().next().is_none()) {
+        None => Ok(()),
+        Some(batch) => {
+            let error =
+                anyhow!("your member has batch {}, which the ledger lacks", batch.header().height);
+            Err(refused(error).advise(
+                "post it with `larkspur restart gather`. That voids the notice, so tell the other \
+                 operators, and begin again with a new plan",
+            ))
+        }
+    }
+}
+
+/// Who signs (Z5). No flag overrides this.
+fn check_right_to_sign(
+    declares: bool,
+    loss: Option<Loss>,
+    current: &Committee,
+    declared: MemberSet,
+) -> Result {
+    if declares && loss.is_none() {
+        return Err(refused(anyhow!("your member's disks show no loss"))
+            .advise("leave out --lost, and give the files of those who have signed with it"));
+    }
+    if MemberShares::may_sign(current, declares, declared) {
+        return Ok(());
+    }
+    if let Some(loss) = loss {
+        return Err(refused(anyhow!("your member seems to have lost data: {loss}")).advise(
+            "check that its disks are mounted, and look for newer copies. If it is so, pass --lost",
+        ));
+    }
+    let (needed, found) = (current.max_faulty() + 1, names(current, declared));
+    let error =
+        anyhow!("{needed} members must first declare a loss, and these files show that of {found}");
+    Err(refused(error).advise(
+        "give the files of those who have signed with --lost. If there are too few, the committee \
+         needs no restart: start your member again",
+    ))
+}
+
+/// Verified shares of `seal`, in rising order of members.
+pub fn read_shares(
+    paths: &[PathBuf],
+    current: &Committee,
+    seal: &Seal,
+) -> Result<Vec<MemberShares>> {
+    let read = |path: &Path| {
+        let shares = read::<MemberShares>(path, "lkrs")?;
+        (shares
+            .verify(current, seal)
+            .with_context(|| format!("{} does not sign this restart", path.display())))
+        .map_err(invalid)
+        .advise("leave it out, or have its operator sign this plan")?;
+        Ok(shares)
+    };
+    let mut all = paths.iter().map(|path| read(path)).collect::<Result<Vec<_>>>()?;
+    all.sort_by_key(|it| (it.member, !it.has_lost));
+    all.dedup_by_key(|it| it.member);
+    Ok(all)
+}

@@ -1,0 +1,183 @@
+//! A holder's part in a restart (`docs/spec/restart.md`): noticing its window, and presenting
+//! pre-confirmations so that they keep their positions.
+
+use std::{convert::Infallible, time::Duration};
+
+use futures::{StreamExt, TryStreamExt, stream};
+use larkspur_api::Code;
+use larkspur_proof::{
+    Digest, Preconfirmation, Round, RoundHeader, SecretKey, TransactionDraft, Via,
+    restart::{Presentation, Window, Windows},
+};
+use tokio::time::{Instant, sleep};
+
+use crate::{Client, Error, ledger::POLL_EVERY};
+
+/// How often a client's waits, all together, look for a window.
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// A working committee absorbs each round before the next closes. So a wait reads no rounds until this
+/// many have closed beyond the settled head.
+const STALLED_ROUNDS: u64 = 3;
+const PRESENTED_AT_ONCE: usize = 16;
+
+/// What a client has found of restarts.
+#[derive(Default)]
+pub(crate) struct Lookout {
+    windows: Windows,
+    /// The newest round for which it has asked for closing proofs.
+    asked_in: Round,
+    /// When a wait last looked, and the open window that was last found.
+    looked_at: Option<Instant>,
+    open: Option<Window>,
+}
+
+impl Client {
+    /// The windows of the restarts that have been announced and are not over, oldest first. There are
+    /// none on a healthy network. While one [is open](Window::is_open), [`Self::present`] every
+    /// pre-confirmation that has not settled.
+    pub async fn restart_windows(&self) -> Result<Vec<Window>, Error> {
+        let Some(newest) = self.ledger_status().await?.final_round else { return Ok(Vec::new()) };
+        self.read_windows(&mut *self.network.lookout.lock().await, &newest.header).await
+    }
+
+    async fn read_windows(
+        &self,
+        lookout: &mut Lookout,
+        newest: &RoundHeader,
+    ) -> Result<Vec<Window>, Error> {
+        if self.is_on_ethereum() {
+            return Ok(Vec::new());
+        }
+        if lookout.asked_in < newest.round {
+            let (unknown, ledger) = (self.committees().newest().epoch() + 1, self.network.roster());
+            self.network.catch_up(unknown, ledger.ledger_channel.clone()).await?;
+            lookout.asked_in = newest.round;
+        }
+        let (known, mut call) = (self.committees(), None);
+        for round in lookout.windows.resume(newest).0..=newest.round.0 {
+            let inbox;
+            (inbox, call) = self.served_round(Round(round), call).await?;
+            lookout.windows.read(&known, &inbox);
+        }
+        let is_over = |window: &Window| {
+            let closing = known.closings_from(window.terms.epoch).first();
+            closing.is_some_and(|it| it.header().height <= newest.settled_height)
+        };
+        Ok(lookout.windows.all().iter().filter(|it| !is_over(it)).cloned().collect())
+    }
+
+    /// The same as of a verified round, for a caller that polls the ledger anyway. It reads nothing
+    /// unless settlement has stalled, so it may find a window two rounds late.
+    pub async fn windows_if_stalled(&self, newest: &RoundHeader) -> Result<Vec<Window>, Error> {
+        if newest.round < newest.settled_head.round.plus(STALLED_ROUNDS) {
+            return Ok(Vec::new());
+        }
+        self.read_windows(&mut *self.network.lookout.lock().await, newest).await
+    }
+
+    /// A window that is open, for a caller that polls: it costs at most one small request a second
+    /// while the committee works. It logs a warning for each new one. A failure gives the last answer.
+    pub async fn open_window(&self) -> Option<Window> {
+        let is_due = {
+            let looked_at = &mut self.network.lookout.lock().await.looked_at;
+            let is_due = looked_at.is_none_or(|at| at.elapsed() >= LOOK_EVERY);
+            if is_due {
+                *looked_at = Some(Instant::now());
+            }
+            is_due
+        };
+        if is_due
+            && let Some(newest) = self.ledger_status().await.ok().and_then(|it| it.final_round)
+        {
+            self.look_for_a_window(&newest.header).await;
+        }
+        self.network.lookout.lock().await.open.clone()
+    }
+
+    pub(crate) async fn look_for_a_window(&self, newest: &RoundHeader) {
+        let Ok(windows) = self.windows_if_stalled(newest).await else { return };
+        let found = windows.into_iter().find(Window::is_open);
+        let before = std::mem::replace(&mut self.network.lookout.lock().await.open, found.clone());
+        if let Some(window) = found.filter(|it| before.as_ref() != Some(it)) {
+            tracing::warn!(
+                ends_ms = window.ends_ms(),
+                "the committee is being restarted: a pre-confirmation that has not settled is sure \
+                 to keep its position only if it is presented before the window ends"
+            );
+        }
+    }
+
+    /// Runs beside a wait. It warns of a window, and presents `held` in it.
+    pub(crate) async fn mind_restarts(&self, held: Option<&Preconfirmation>) -> Infallible {
+        let mut presented_to = Digest::ZERO;
+        loop {
+            sleep(LOOK_EVERY).await;
+            let plan = self.open_window().await.map(|window| window.terms.digest());
+            if let Some((plan, held)) = plan.filter(|it| *it != presented_to).zip(held) {
+                presented_to = plan;
+                match self.present(std::slice::from_ref(held)).await {
+                    Ok(round) => {
+                        tracing::info!(id = %held.id, %round, "presented a pre-confirmation")
+                    }
+                    Err(error) => {
+                        tracing::error!(id = %held.id, %error, "cannot present a pre-confirmation")
+                    }
+                }
+            }
+        }
+    }
+
+    /// Forces these pre-confirmations to the ledger, so that a restart keeps their positions. Each needs
+    /// its `transaction`, unless that was forced. It is safe to repeat, and outlasts a full inbox.
+    ///
+    /// They are in time if the round that it returns is not after the window's last.
+    pub async fn present(&self, held: &[Preconfirmation]) -> Result<Round, Error> {
+        for one in held {
+            if one.transaction.is_none() && one.entry >= one.header().forced {
+                let why = "only a pre-confirmation with its transaction can be presented";
+                return Err(larkspur_proof::Error::Malformed(why).into());
+            }
+            // One bad certificate would spoil all that share a presentation with it.
+            self.verify(one.clone()).await?;
+        }
+        let limit = self.committees().newest().parameters().max_payload_bytes as usize;
+        if limit <= Presentation::OVERHEAD_BYTES {
+            let bytes = Presentation::OVERHEAD_BYTES + 1;
+            return Err(larkspur_proof::Error::Oversized { bytes, limit }.into());
+        }
+        let forcing = Presentation::payloads(held, limit).into_iter().map(|it| self.force_all(it));
+        let rounds = stream::iter(Vec::from_iter(forcing)).buffer_unordered(PRESENTED_AT_ONCE);
+        rounds.try_fold(Round(0), |latest, round| async move { Ok(latest.max(round)) }).await
+    }
+
+    /// Forces the pieces of one presentation, and returns the round of the last.
+    async fn force_all(&self, pieces: Vec<Vec<u8>>) -> Result<Round, Error> {
+        loop {
+            let (key, mut rounds) = (SecretKey::from_seed(&rand::random()), Vec::new());
+            for piece in &pieces {
+                rounds.push(self.force_payload(piece, &key).await?);
+            }
+            match rounds[..] {
+                [first, .., last] if last > first.plus(Presentation::MAX_ROUNDS) => {}
+                _ => return Ok(rounds.pop().unwrap_or_default()),
+            }
+        }
+    }
+
+    /// Forces a ledger-only transaction with this payload, and returns its round. It outlasts a full
+    /// inbox and an unreachable ledger, so the payload may be forced more than once.
+    pub async fn force_payload(&self, payload: &[u8], key: &SecretKey) -> Result<Round, Error> {
+        let greatest_ms = self.committees().newest().parameters().max_lifetime_ms;
+        let lifetime = Duration::from_millis(u64::from(greatest_ms) / 2);
+        loop {
+            let draft = TransactionDraft { via: Via::Ledger, ..self.draft(payload, lifetime) };
+            match self.force(&draft.sign(key)).await {
+                Ok(forced) => return Ok(forced.position().round),
+                Err(error) if error.is_transient() && error.code() != Some(Code::ReadOnly) => {
+                    sleep(POLL_EVERY).await;
+                }
+                Err(error) => return Err(error),
+            }
+        }
+    }
+}

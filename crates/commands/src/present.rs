@@ -1,0 +1,136 @@
+//! A holder's part in a restart: hearing of its window, and presenting pre-confirmations (Z3).
+
+use std::{
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use anyhow::{Context, anyhow};
+use larkspur_client::{Client, Options};
+use larkspur_proof::{Preconfirmation, restart::Window};
+use serde_json::{Value, json};
+
+use crate::{
+    common::{Advise, Exit, Failure, Output, Result, TrustArgs, format_time},
+    settle,
+    user::{self, explain},
+};
+
+const POLL: Duration = Duration::from_millis(250);
+
+/// For holders: present pre-confirmations while a window is open, so that they keep their positions
+///
+/// It forces each that has not settled to the ledger, with its transaction, which must be in the file
+/// or in NAME.lktx beside it. It needs no key, and is safe to run again. Afterwards, `larkspur settle`
+/// turns them into settlement proofs as usual.
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  larkspur restart present payments/")]
+pub struct Args {
+    /// Pre-confirmations, or directories whose .lkpc files are meant
+    #[arg(value_name = "PATH", required = true)]
+    paths: Vec<PathBuf>,
+    #[command(flatten)]
+    committee: TrustArgs,
+}
+
+/// Runs the command.
+pub async fn run(args: Args, output: Output) -> Result {
+    let client = user::connect(&args.committee, Options::default())?;
+    let files = user::list(args.paths, &["lkpc"])?;
+    let windows = client.restart_windows().await.map_err(explain)?;
+    let Some(window) = windows.iter().find(|it| it.is_open()) else {
+        let why = windows.last().map_or("no restart is under way".into(), |it| describe(it).1);
+        return Err(Failure::new(Exit::Refused, anyhow!("nothing was presented: {why}"))
+            .advise("`larkspur settle` shows what becomes of these"));
+    };
+    output.progress(describe(window).1);
+    let head = window.first.settled_head;
+    // One bad file must not cost the others their window.
+    let (mut held, mut failures, mut settled) = (Vec::new(), Vec::new(), 0);
+    for file in &files {
+        match settle::read(file, &client.committees()) {
+            Ok(one) if one.position() < head => settled += 1,
+            Ok(one) if one.header().epoch != window.terms.epoch => {
+                let error = anyhow!("{} is not of the epoch that is being closed", file.display());
+                failures.push((
+                    file,
+                    Failure::from(error).advise("tell the operators before they sign"),
+                ));
+            }
+            Ok(one) => match presentable(file, one, &client).await {
+                Ok(one) => held.push(one),
+                Err(failure) => failures.push((file, failure)),
+            },
+            Err(failure) => failures.push((file, failure)),
+        }
+    }
+    present_in(window, &held, &client).await?;
+    let (total, failed) = (files.len(), Vec::from_iter(failures.iter().map(|(file, _)| *file)));
+    output.print(
+        &json!({ "presented": held.len(), "already_settled": settled, "failed": failed }),
+        format_args!(
+            "presented: {} of {total}. {settled} are behind the settled head, and need not be",
+            held.len()
+        ),
+    )?;
+    let context = format!("{} could not be presented, and may lose their positions", failed.len());
+    failures.into_iter().next().map_or(Ok(()), |(_, failure)| Err(failure.context(context)))
+}
+
+/// `held`, verified and with its transaction.
+pub(crate) async fn presentable(
+    file: &Path,
+    held: Preconfirmation,
+    client: &Client,
+) -> Result<Preconfirmation> {
+    let held = with_transaction(file, held);
+    if held.transaction.is_none() && held.entry >= held.header().forced {
+        return Err(anyhow!("{} lacks its transaction", file.display()))
+            .advise("put the signed transaction beside it, as NAME.lktx, and run this again");
+    }
+    client.verify(held).await.map_err(|it| explain(it).context(file.display().to_string()))
+}
+
+/// `held`, with the transaction from the `.lktx` file beside its own if it has none.
+pub(crate) fn with_transaction(file: &Path, mut held: Preconfirmation) -> Preconfirmation {
+    let beside = || user::transaction_in(&user::read(&file.with_extension("lktx")).ok()?);
+    held.transaction = held.transaction.or_else(|| beside().filter(|it| *it.id() == held.id));
+    held
+}
+
+/// Returns once the ledger has made them final, and fails if that was after the window.
+async fn present_in(window: &Window, held: &[Preconfirmation], client: &Client) -> Result {
+    let round = client.present(held).await.map_err(explain)?;
+    let newest =
+        async || client.ledger_status().await.map(|it| it.final_round.map(|it| it.header.round));
+    while newest().await.map_err(explain)? < Some(round) {
+        tokio::time::sleep(POLL).await;
+    }
+    let windows = client.restart_windows().await.map_err(explain)?;
+    let last = windows.into_iter().find(|it| it.terms == window.terms).and_then(|it| it.last);
+    (last.is_none_or(|last| round <= last.round).then_some(()))
+        .context("the window ended before all were presented")
+        .map_err(|error| Failure::new(Exit::Refused, error))
+        .advise("tell the operators at once, before they sign")
+}
+
+/// A window, for programs and for people.
+pub fn describe(window: &Window) -> (Value, String) {
+    let (plan, ends_ms) = (window.terms.digest(), window.ends_ms());
+    let value = json!({ "plan": plan, "is_open": window.is_open(), "ends_ms": ends_ms });
+    let text = match &window.last {
+        None => format!(
+            "THE COMMITTEE IS BEING RESTARTED. Its window is open until {} at least. A \
+             pre-confirmation that has not settled is sure to keep its position only if it is \
+             presented by then, with `larkspur restart present DIRECTORY`.",
+            format_time(ends_ms)
+        ),
+        Some(last) => {
+            format!(
+                "The committee is being restarted, and its window ended at {}.",
+                format_time(last.closed_ms)
+            )
+        }
+    };
+    (value, text)
+}
