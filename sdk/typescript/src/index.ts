@@ -63,6 +63,7 @@ export {
 } from "./ledger.js";
 export type { OrderedStream, StreamOptions } from "./ordered.js";
 export type { FindOptions, Page } from "./pages.js";
+export type { RestartWindow } from "./restart.js";
 export { SettledElsewhere } from "./settled.js";
 export { type Code, Refusal, type Retry } from "./refusal.js";
 export type { Token } from "./transport.js";

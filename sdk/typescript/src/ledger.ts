@@ -33,6 +33,7 @@ import {
   type AbsenceProof,
   claimedRound,
   decides,
+  decodeSettlementProof,
   type FinalRound,
   joinSettlement,
   type LedgerProof,
@@ -48,7 +49,8 @@ import {
 import { checkSigned, type Transaction } from "./proof/transaction.js";
 import { claimOf, reanchorer } from "./reanchor.js";
 import { type Code, isFinal, Refusal } from "./refusal.js";
-import { Searches, type Source } from "./search.js";
+import { Restarts, type RestartWindow } from "./restart.js";
+import { inboxOf, Searches, type Source } from "./search.js";
 import { Sender } from "./sender.js";
 import { MAX_TIMER_MS, Scope, sleep, within } from "./time.js";
 import { abortable } from "./transport.js";
@@ -61,6 +63,7 @@ const FOLLOWER_HEAD_START_MS = 2_000;
 /** An older pre-confirmation of an epoch that has closed may have been forged with retired keys. */
 const RECENT_MS = 300_000;
 const MAX_SETTLE_HEIGHTS = 256;
+const PRESENTED_AT_ONCE = 16;
 
 /** The ledger names a stage, and the stage names the proof that must come with it. */
 /** A request that is unanswered for this long is made again. The ledger may wait for 20 s after a start. */
@@ -129,6 +132,7 @@ export class Ledger {
   readonly #node: EthereumNode | undefined;
   readonly #isOwnFollower: boolean;
   readonly #searches = new Searches();
+  readonly #restarts: Restarts;
   readonly #memberUrls: () => readonly string[];
 
   /** Without `url`, the ledger is where the newest committee's file says. */
@@ -153,6 +157,13 @@ export class Ledger {
     this.#epochs = new Epochs(this.committees, url);
     this.#node = EthereumNode.of(this.committees, ethereumUrl);
     this.#isOwnFollower = isOwnFollower && url !== undefined;
+    this.#restarts = new Restarts(this.committees, {
+      finalRound: (options) => this.finalRound(options),
+      inbox: (round, options) => this.#search(options, (source) => inboxOf(source, round)),
+      learnClosingProofs: (options) =>
+        this.#search(options, ({ url }) => this.#epochs.catchUp(url)),
+      force: (transaction, options) => this.force(transaction, options),
+    });
   }
 
   /** The newest committee that it knows. */
@@ -262,22 +273,59 @@ export class Ledger {
 
   /** Waits until it is `settled`. That takes a round or two, so only `signal` limits the wait. */
   async waitSettled(key: Key, { signal }: { signal?: AbortSignal } = {}): Promise<InclusionStatus> {
-    for (;;) {
-      const status = await this.#lookUp(key, { signal, timeoutMs: Infinity });
-      if (status?.stage === "settled") return status;
-      await sleep(POLL_MS, signal);
+    return this.#restarts.minding(undefined, signal, async () => {
+      for (;;) {
+        const status = await this.#lookUp(key, { signal, timeoutMs: Infinity });
+        if (status?.stage === "settled") return status;
+        await sleep(POLL_MS, signal);
+      }
+    });
+  }
+
+  /**
+   * Those of the restarts that are under way, oldest first. A healthy network has none. While one is
+   * open, `present` every pre-confirmation that has not settled.
+   */
+  async restartWindows(options: CallOptions = {}): Promise<RestartWindow[]> {
+    const newest = await this.finalRound(options);
+    return newest ? this.#restarts.windows(newest, options) : [];
+  }
+
+  /**
+   * Forces these to the ledger, so that a restart keeps their positions. Each needs its transaction. It
+   * is safe to repeat, and outlasts a full inbox. They were in time if the window is still open once it
+   * has returned and another round has closed.
+   */
+  async present(
+    held: readonly Preconfirmation[],
+    { signal }: { signal?: AbortSignal } = {},
+  ): Promise<void> {
+    expect(Array.isArray(held), "the pre-confirmations", "in an array");
+    held.forEach((each) => expectPreconfirmation(each));
+    for (let done = 0; done < held.length; done += PRESENTED_AT_ONCE) {
+      const some = held.slice(done, done + PRESENTED_AT_ONCE);
+      await Promise.all(some.map((each) => this.#restarts.present(each, signal)));
     }
   }
 
   /**
    * Waits until the pre-confirmation has settled. A false one throws `SafetyViolation`, with evidence,
-   * at the latest once the ledger has settled a batch with its log time or a later one.
+   * at the latest once the ledger has settled a batch with its log time or a later one. If a restart's
+   * window opens meanwhile, it warns on the console, and presents the pre-confirmation.
    */
   async waitHonoured(
     preconfirmation: Preconfirmation,
     { signal }: { signal?: AbortSignal } = {},
   ): Promise<InclusionStatus> {
     expectPreconfirmation(preconfirmation);
+    const wait = () => this.#untilHonoured(preconfirmation, signal);
+    return this.#restarts.minding(preconfirmation, signal, wait);
+  }
+
+  async #untilHonoured(
+    preconfirmation: Preconfirmation,
+    signal?: AbortSignal,
+  ): Promise<InclusionStatus> {
     const { id, position, certified } = preconfirmation;
     const { header } = certified;
     for (const options = { signal, timeoutMs: Infinity }; ; await sleep(POLL_MS, signal)) {
@@ -291,6 +339,7 @@ export class Ledger {
       });
       if (status?.stage === "settled" && status.position.equals(position)) return status;
       if (!round || (round.settledHeight < header.height && !rulesOut(round, header))) continue;
+      if (await this.#restarts.mayYetKeep(preconfirmation, round, options)) continue;
       const height = round.settledHeight < header.height ? round.settledHeight : header.height;
       await this.#refute(preconfirmation, await this.#settledHeader(height, options), signal);
     }
@@ -299,6 +348,7 @@ export class Ledger {
   /**
    * The verified settlement proof of each pre-confirmation, or `undefined` if it is not settled yet.
    * The server sends one path for each batch. A false pre-confirmation throws `SafetyViolation`.
+   * While a restart's window is open, it warns on the console.
    */
   async settle(
     held: readonly Preconfirmation[],
@@ -313,7 +363,8 @@ export class Ledger {
         joinSettlement(this.committees, round, { round: encodedRound, headerPath }, batch);
     };
     for await (const page of this.#joinByHeight(held, joiner, options)) {
-      for (const [each, proof] of page) {
+      for (const [each, joined] of page) {
+        const proof = joined ?? (await this.#kept(each, options));
         if (!proof) {
           // Either the server has lied, or the committee has.
           const settled = await this.#settledHeader(each.certified.header.height, options);
@@ -324,7 +375,7 @@ export class Ledger {
       }
     }
     const unsettled = held.filter((each) => !proofs.has(each));
-    if (unsettled.length > 0) await this.#checkUnsettled(unsettled, options);
+    if (unsettled.length > 0) await this.#checkUnsettled(unsettled, proofs, options);
     return held.map((each) => proofs.get(each));
   }
 
@@ -391,18 +442,38 @@ export class Ledger {
     }
   }
 
-  /** A false one may be at a height that the settled log never reaches. */
-  async #checkUnsettled(held: readonly Preconfirmation[], options: CallOptions): Promise<void> {
+  /** Its proof, if a restart has kept its position under another header (Z8). */
+  async #kept(held: Preconfirmation, options: CallOptions): Promise<LedgerProof | undefined> {
+    const status = await this.#lookUp(held.position, options).catch((error: unknown) => {
+      if (!(error instanceof Refusal && error.code === "void")) throw error;
+    });
+    if (status?.stage !== "settled" || status.id !== held.id) return undefined;
+    const { id, position, bytes } = status;
+    const isAnother = decodeSettlementProof(bytes).header.digest !== held.certified.header.digest;
+    return isAnother ? { id, position, bytes } : undefined;
+  }
+
+  /** A false one may be at a height that the settled log never reaches. `proofs` gets those that are kept. */
+  async #checkUnsettled(
+    held: readonly Preconfirmation[],
+    proofs: Map<Preconfirmation, LedgerProof>,
+    options: CallOptions,
+  ): Promise<void> {
     const round = await this.finalRound(options);
     for (const each of held) {
       const { header } = each.certified;
       if (!round || !rulesOut(round, header)) continue;
+      const isPassed = each.position.compare(round.settledHead) < 0;
+      const kept = isPassed ? await this.#kept(each, options) : undefined;
+      if (kept) proofs.set(each, kept);
+      if (kept || (await this.#restarts.mayYetKeep(each, round, options))) continue;
       const height = round.settledHeight < header.height ? round.settledHeight : header.height;
       // Evidence is made of the encoding, so only that may accuse anyone. It is verified without the
       // closing proofs, which may be what it conflicts with.
       const certified = verifyPreconfirmation(this.committees.nearest(header.epoch), each.bytes);
       await this.#refute(certified, await this.#settledHeader(height, options), options.signal);
     }
+    await this.#restarts.look(round, options);
   }
 
   /** `waitHonoured`, which then gives the pre-confirmation its final certificate. */
@@ -564,11 +635,13 @@ export class Ledger {
     transaction: Transaction,
     { signal }: { signal?: AbortSignal } = {},
   ): Promise<Exclude<Fate, { status: "unknown" }>> {
-    for (;;) {
-      const fate = await this.fate(transaction, { signal, timeoutMs: Infinity });
-      if (fate.status !== "unknown") return fate;
-      await sleep(POLL_MS, signal);
-    }
+    return this.#restarts.minding(undefined, signal, async () => {
+      for (;;) {
+        const fate = await this.fate(transaction, { signal, timeoutMs: Infinity });
+        if (fate.status !== "unknown") return fate;
+        await sleep(POLL_MS, signal);
+      }
+    });
   }
 
   /** The newest final round, which holds the settled head, or `undefined` before the first. */

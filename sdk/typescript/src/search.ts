@@ -8,6 +8,7 @@ import { Position } from "./proof/position.js";
 import {
   claimedRound,
   type FinalRound,
+  type Inbox,
   verifyFinalRound,
   verifyInbox,
 } from "./proof/settlement.js";
@@ -152,12 +153,7 @@ export class Search {
     while (!this.#round || this.#round.closedMs < untilMs) {
       const next = (this.#round?.round ?? 0n) + 1n;
       const number = next > absorbed ? next : absorbed;
-      const body = await readLargeJson(
-        await open(source.url, `/v1/rounds/${number}`, source.signal),
-      );
-      const [inbox, digest] = [binary(body, "inbox"), await source.roundDigest(number)];
-      const { round, transactions } = verifyInbox(source.verifier.committees, inbox, digest);
-      ensure(round.round === number, "mismatch", "it is another round");
+      const { round, transactions } = await inboxOf(source, number);
       for (const [offset, forced] of transactions.entries()) {
         if (this.#covers(forced)) this.add(new Position(number, offset), forced);
       }
@@ -230,4 +226,13 @@ async function* follow(
   } finally {
     scope.close();
   }
+}
+
+/** A final round, verified. */
+export async function inboxOf(source: Source, number: bigint): Promise<Inbox> {
+  const body = await readLargeJson(await open(source.url, `/v1/rounds/${number}`, source.signal));
+  const [inbox, digest] = [binary(body, "inbox"), await source.roundDigest(number)];
+  const { round, transactions } = verifyInbox(source.verifier.committees, inbox, digest);
+  ensure(round.round === number, "mismatch", "it is another round");
+  return { round, transactions };
 }

@@ -41,6 +41,7 @@ from ._members import Options
 from ._order import Order
 from ._ordered import OrderedStream
 from ._pages import Page
+from ._restart import RestartWindow
 from ._stream import Token
 from ._submit import Confirmed, Outcome, Refused, Unknown
 from ._transaction import RemoteKey, SenderKey, Transaction
@@ -90,6 +91,7 @@ __all__ = [
     "Refusal",
     "Refused",
     "RemoteKey",
+    "RestartWindow",
     "Retry",
     "SafetyViolation",
     "SenderKey",

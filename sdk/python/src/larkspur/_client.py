@@ -40,6 +40,7 @@ from ._newest import Newest
 from ._ordered import OrderedStream
 from ._pages import Page, pages
 from ._reanchor import claim_of, reanchor
+from ._restart import Restarts, RestartWindow
 from ._rpc import Response, Server, as_refusal
 from ._search import LogSearch
 from ._submit import Outcome, Submission
@@ -56,6 +57,7 @@ _FOLLOWER_HEAD_START_S = 2.0
 _RECENT_MS = 300_000
 _MAX_SENDERS = 100
 _MAX_SETTLE_HEIGHTS = 256
+_PRESENTED_AT_ONCE = 16
 # It doubles with each look-up that finds nothing.
 _FIRST_UPGRADE_PAUSE_S = 0.025
 # How long a loop that only calls `send` may keep the event loop to itself.
@@ -94,6 +96,13 @@ class Client:
             self._settled_header,
             self._header_paths,
             self._verified_round,
+        )
+        self._restarts = Restarts(
+            self.committees,
+            self.final_round,
+            self._search.inbox,
+            lambda: self._catch_up.learn_from(self._ledger),
+            self.force,
         )
         self._has_room = asyncio.Event()
         self._in_flight: dict[Submission | BulkSubmission, int] = {}
@@ -647,22 +656,46 @@ class Client:
         """Waits, without limit, until an id or a pre-confirmation is behind the settled head.
 
         A false pre-confirmation raises `SafetyViolation`, whose one file is evidence, at the latest
-        once the ledger has settled a batch with its log time or a later one.
+        once the ledger has settled a batch with its log time or a later one. If a restart's window
+        opens meanwhile, it logs a warning, and presents the pre-confirmation.
         """
         if isinstance(what, Preconfirmation):
-            return await poll(lambda: self._honoured(what))
+            async with self._restarts.minding(what):
+                return await poll(lambda: self._honoured(what))
         expect_key(what)
 
         async def settled() -> SettlementProof | None:
             proof = await self._served_inclusion(what)
             return proof if isinstance(proof, SettlementProof) else None
 
-        return await poll(settled)
+        async with self._restarts.minding(None):
+            return await poll(settled)
+
+    async def restart_windows(self) -> list[RestartWindow]:
+        """Those of the restarts that are under way, oldest first. A healthy network has none.
+
+        While one is open, `present` every pre-confirmation that has not settled.
+        """
+        newest = await self.final_round()
+        return await self._restarts.windows(newest) if newest else []
+
+    async def present(self, held: Sequence[Preconfirmation]) -> None:
+        """Forces these to the ledger, so that a restart keeps their positions.
+
+        Each needs its transaction. It is safe to repeat, and outlasts a full inbox. They were in
+        time if the window is still open once it has returned and another round has closed.
+        """
+        for each in held:
+            _expect_preconfirmation(each)
+        for start in range(0, len(held), _PRESENTED_AT_ONCE):
+            some = held[start : start + _PRESENTED_AT_ONCE]
+            await asyncio.gather(*map(self._restarts.present, some))
 
     async def settle(self, held: Sequence[Preconfirmation]) -> list[SettlementProof | None]:
         """The verified settlement proof of each pre-confirmation, or None if it is not settled yet.
 
         The server sends one path for each batch. A false pre-confirmation raises `SafetyViolation`.
+        While a restart's window is open, it logs a warning.
         """
         by_height: dict[int, list[int]] = {}
         for number, each in enumerate(held):
@@ -673,7 +706,10 @@ class Client:
         while done < len(heights):
             answer = await self._header_paths(heights[done : done + _MAX_SETTLE_HEIGHTS])
             if answer is None:
-                await self._check_unsettled([held[n] for h in heights[done:] for n in by_height[h]])
+                newest = await self.final_round()
+                for number in (number for height in heights[done:] for number in by_height[height]):
+                    proofs[number] = await self._check_unsettled(held[number], newest)
+                await self._restarts.look(newest)
                 break
             final, paths = answer
             for path in paths:
@@ -681,7 +717,9 @@ class Client:
                 for number in by_height[heights[done]]:
                     header, slot = held[number].certified.header, held[number].slot
                     if (digest := header.digest) != proved:
-                        await self._check_header_path(held[number], final, path)
+                        proofs[number] = await self._check_header_path(held[number], final, path)
+                        if proofs[number]:
+                            continue
                         proved = digest
                     proofs[number] = SettlementProof.join(final, path, header, slot)
                 done += 1
@@ -700,16 +738,29 @@ class Client:
             claims, newest, lambda heights: self._header_paths(heights[:_MAX_SETTLE_HEIGHTS])
         )
 
-    async def _check_unsettled(self, held: list[Preconfirmation]) -> None:
+    async def _check_unsettled(
+        self, held: Preconfirmation, final: FinalRound | None
+    ) -> SettlementProof | None:
         """A false one may be at a height that the settled log never reaches."""
-        final = await self.final_round()
-        for each in held:
-            if final and final.rules_out(header := each.certified.header):
-                rival = await self._settled_header(min(header.height, final.settled_height))
-                # Evidence is made of the encoding, so only that may accuse anyone. It is verified
-                # without the closing proofs, which may be what it conflicts with.
-                verifier = Verifier(self.committees.nearest(header.epoch))
-                await self._refute(verifier.preconfirmation(each.encoded), Claim(rival))
+        header = held.certified.header
+        if not final or not final.rules_out(header):
+            return None
+        kept = await self._kept(held) if held.position < final.settled_head else None
+        if kept or await self._restarts.may_yet_keep(held, final):
+            return kept
+        rival = await self._settled_header(min(header.height, final.settled_height))
+        # Evidence is made of the encoding, so only that may accuse anyone. It is verified without
+        # the closing proofs, which may be what it conflicts with.
+        verifier = Verifier(self.committees.nearest(header.epoch))
+        await self._refute(verifier.preconfirmation(held.encoded), Claim(rival))
+        return None
+
+    async def _kept(self, held: Preconfirmation) -> SettlementProof | None:
+        """Its proof, if a restart has kept its position under another header (Z8)."""
+        proof = await self._served_inclusion(held.position)
+        if not isinstance(proof, SettlementProof) or proof.header == held.certified.header:
+            return None
+        return proof if proof.id == held.id else None
 
     async def _header_paths(self, heights: list[int]) -> tuple[FinalRound, list[Path]] | None:
         """A verified round, and paths that are not. None if the first height is not settled."""
@@ -731,18 +782,22 @@ class Client:
 
     async def _check_header_path(
         self, held: Preconfirmation, final: FinalRound, path: Path
-    ) -> None:
+    ) -> SettlementProof | None:
+        """Returns only a proof under another header."""
         header = held.certified.header
         with as_refusal():
             try:
                 header.check_among(path, final.settled_height, final.settled_root)
             except Invalid:
+                if kept := await self._kept(held):
+                    return kept
                 # Either the server has lied, or the committee has.
                 await self._refute(held, Claim(await self._settled_header(header.height)))
                 raise
             if header.epoch > self.committees.newest.epoch:
                 await self._catch_up.learn_from(self._ledger)
             header.check(self.committees.nearest(header.epoch), is_settled=True)
+        return None
 
     async def _honoured(self, held: Preconfirmation) -> SettlementProof | None:
         # Asked first, so that the look-up sees at least what this round settled.
@@ -756,7 +811,8 @@ class Client:
             [proof] = await self.settle([held])
         if isinstance(proof, SettlementProof) and proof.position == held.position:
             return proof
-        if final and (final.settled_height >= header.height or final.rules_out(header)):
+        is_decided = final and (final.settled_height >= header.height or final.rules_out(header))
+        if final and is_decided and not await self._restarts.may_yet_keep(held, final):
             rival = await self._settled_header(min(header.height, final.settled_height))
             await self._refute(held, Claim(rival))
         return None
@@ -920,7 +976,8 @@ class Client:
             fate = await self.fate(transaction)
             return None if isinstance(fate, NotYetKnown) else fate
 
-        return await poll(known)
+        async with self._restarts.minding(None):
+            return await poll(known)
 
 
 def _expect_preconfirmation(held: object) -> None:

@@ -140,16 +140,21 @@ class LogSearch:
         """The log may absorb a round long after the expiry of what that forced."""
         while not search.round or search.round.closed_ms < until_ms:
             number = max(search.round.round + 1 if search.round else 1, absorbed)
-            request = ledger_pb2.RoundsRequest(from_round=number)
-            rounds = self._stream("Rounds", request, ledger_pb2.RoundsResponse, "inbox")
-            async with aclosing(rounds):
-                inbox = decode(await anext(rounds), Inbox.read)
-            final = await self.verified_round(inbox.round.encoded)
-            require(final.round == number, "mismatch", "it is another round")
+            inbox = await self.inbox(number)
             for offset, forced in enumerate(inbox.transactions):
                 if search.subject.covers(forced):
                     search.add(Position(number, offset), forced)
-            search.round = final
+            search.round = inbox.round
+
+    async def inbox(self, number: int) -> Inbox:
+        """A final round, verified."""
+        request = ledger_pb2.RoundsRequest(from_round=number)
+        rounds = self._stream("Rounds", request, ledger_pb2.RoundsResponse, "inbox")
+        async with aclosing(rounds):
+            inbox = decode(await anext(rounds), Inbox.read)
+        final = await self.verified_round(inbox.round.encoded)
+        require(final.round == number, "mismatch", "it is another round")
+        return inbox
 
     async def _last_too_early(self, expiry_ms: int, final: FinalRound) -> Header | None:
         """The last header, unverified, that is too early for all that expires from then on."""

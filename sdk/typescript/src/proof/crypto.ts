@@ -25,6 +25,8 @@ type Kind =
   | "round"
   | "receipt"
   | "absence"
+  | "restart"
+  | "restart-approval"
   | "committee"
   | "committee/v3"
   | "committee-details"

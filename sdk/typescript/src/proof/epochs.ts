@@ -82,6 +82,11 @@ export class Committees {
     return proof && encodeClosingProof(proof);
   }
 
+  /** @internal The same proof's header. */
+  closingHeader(epoch: bigint): Header | undefined {
+    return this.#closings[Number(epoch - this.pinned.epoch)]?.certified.header;
+  }
+
   /**
    * The header to hold against a claim of `epoch`. One of a later epoch has other signers, so the
    * closing header takes its place.
