@@ -3,7 +3,8 @@
 //! [`voting`] asks whether two conflicting blocks can commit, or be certified early. [`evidence`]
 //! asks whether an honest member can be blamed when they do. [`segments`] takes agreement as
 //! settled, and asks whether forcing can contradict a certificate. [`closing`] and [`entering`]
-//! ask whether a change of committee can fork or stall. Each lists its rules and can
+//! ask whether a change of committee can fork or stall, and [`restart`] whether f faulty members can
+//! have an epoch closed by hand. Each lists its rules and can
 //! leave any out, so the tests show which rules safety needs, and that the checks can fail.
 //!
 //! The first two are checked against the production signer in every state that they visit. The
@@ -12,6 +13,7 @@
 pub mod closing;
 pub mod entering;
 pub mod evidence;
+pub mod restart;
 pub mod segments;
 mod signer;
 pub mod voting;

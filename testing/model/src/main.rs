@@ -7,6 +7,7 @@ use larkspur_model::{
     closing::Closing,
     entering::Entering,
     evidence::Blame,
+    restart::Restart,
     segments::Segments,
     voting::{Starts, Voting},
 };
@@ -35,6 +36,8 @@ enum Model {
     Closing(Closing),
     /// The rules for entering the next, with crashes and a lost disk.
     Entering(Entering),
+    /// The rules for who signs a restart, when every operator tries.
+    Restart(Restart),
 }
 
 fn main() -> ExitCode {
@@ -46,6 +49,7 @@ fn main() -> ExitCode {
         Model::Segments(segments) => segments.explore(threads),
         Model::Closing(closing) => closing.explore(threads),
         Model::Entering(entering) => entering.explore(threads),
+        Model::Restart(restart) => restart.explore(threads),
     };
     println!("{} states in {:.1?}", findings.states, started.elapsed());
     for (promise, steps) in &findings.broken {
