@@ -113,6 +113,7 @@ These twenty decisions still shape the design. The sections after this one list 
 - [2720](2720-only-a-command-marks-an-archive.md) Only a command marks an archive. A log file goes only with a proof from just before, and those checks are paced.
 - [2721](2721-the-ledger-copies-its-history-while-it-serves.md) A ledger that has lost a disk forces at once, and copies its batches meanwhile.
 - [2722](2722-look-ups-get-their-threads-past-a-busy-network.md) Under overload, the disk's threads idled behind the network's. Answers rose from half of the capacity to about four fifths.
+- [2920](2920-restart-by-hand.md) After a disaster, a quorum of operators close the epoch by hand. Lacking a batch is no proof of having lost it.
 - [2523](2523-an-old-store-flushes-less-often.md) A store rests between rewrites of a long manifest. Two other costs of age remain.
 
 ## Admission, overload and fairness
