@@ -28,7 +28,7 @@ pub struct MemberStatus {
     pub voting: bool,
     /// Whether it casts no vote until the next view, as after a start.
     pub abstaining: bool,
-    /// With fewer copies, how many batches it must still have whole before it is ready.
+    /// How many batches it must still have whole before it is ready.
     pub owed_batches: u64,
     /// The view that it is in.
     pub view: u64,

@@ -2,7 +2,7 @@
 
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
-use futures::{StreamExt, stream};
+use futures::{StreamExt, stream::FuturesUnordered};
 use larkspur_api::budget::Budget;
 use larkspur_archive::Custody;
 use larkspur_base::{BaseLedger, WholeBatches};
@@ -19,8 +19,11 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// A member that has just caught up needs its link and its peers' for taking its duties back. With short
 /// rounds, all that it owes is also kept elsewhere by then (journal 2860).
 const GRACE: Duration = Duration::from_secs(5);
-/// How many batches are fetched at once. At the highest rates, two bring about half as much as the log.
-const FETCHES: usize = 2;
+/// About this much is fetched at once. At the highest rates that is two batches, which bring about half as
+/// much as the log. Small batches take as many round trips, so more of them must overlap.
+const BYTES_AT_ONCE: usize = 16 << 20;
+const LEAST_AT_ONCE: usize = 2;
+const MOST_AT_ONCE: usize = 16;
 
 pub struct Debtor {
     pub whole: WholeBatches,
@@ -88,24 +91,38 @@ impl Debtor {
                 sleep(GRACE).await;
             }
             let newest = log.last_owed_below(Height(u64::MAX));
-            let owed = stream::unfold(Height(u64::MAX), async |below| {
-                log.last_owed_below(below).map(|height| (height, height))
-            });
-            owed.for_each_concurrent(FETCHES, |height| self.fetch(height)).await;
+            self.fetch_each_once().await;
             let has_failed = newest.is_some_and(|it| log.last_owed_below(it.next()).is_some());
             sleep(if has_failed { RETRY_INTERVAL } else { LOOK_INTERVAL }).await;
         }
     }
 
-    async fn fetch(&self, height: Height) {
-        let fetched = self.whole.fetch_in_turn(height, self.budget.clone()).await;
-        let completer = self.completer.clone();
-        let stored = match fetched {
-            Ok(batch) => spawn_blocking(move || completer.complete(&batch)).await,
-            Err(refusal) => return tracing::debug!(%height, %refusal, "an owed batch did not come"),
-        };
-        if let Ok(Err(error)) = stored {
+    async fn fetch_each_once(&self) {
+        let (mut open, mut below, mut at_once) = (FuturesUnordered::new(), Height(u64::MAX), LEAST_AT_ONCE);
+        loop {
+            while open.len() < at_once
+                && let Some(height) = self.whole.log().last_owed_below(below)
+            {
+                open.push(self.fetch(height));
+                below = height;
+            }
+            let Some(bytes) = open.next().await else { return };
+            // One more at a time, as the next batches may be far larger.
+            let fitting = bytes.map_or(0, |bytes| BYTES_AT_ONCE / bytes.max(1));
+            at_once = fitting.min(at_once + 1).clamp(LEAST_AT_ONCE, MOST_AT_ONCE);
+        }
+    }
+
+    /// Returns the batch's size if it came, once the budget for backlogs has paid for it.
+    async fn fetch(&self, height: Height) -> Option<usize> {
+        let fetched = self.whole.fetch(height).await;
+        let log = |refusal: &_| tracing::debug!(%height, %refusal, "an owed batch did not come");
+        let (batch, completer) = (fetched.inspect_err(log).ok()?, self.completer.clone());
+        let bytes = batch.data_bytes();
+        if let Ok(Err(error)) = spawn_blocking(move || completer.complete(&batch)).await {
             tracing::warn!(%height, %error, "an owed batch could not be stored");
         }
+        self.budget.pay_for_fetch(bytes).await;
+        Some(bytes)
     }
 }

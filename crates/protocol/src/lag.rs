@@ -1,5 +1,6 @@
 //! How far this member's log is behind the committee's, and what it may do at that distance.
 
+use larkspur_proof::{Height, MemberSet};
 use larkspur_safety::Safety;
 
 use crate::context::Context;
@@ -33,6 +34,19 @@ pub fn is_caught_up(cx: &Context, safety: &Safety) -> bool {
 /// Bare parts (R21): whether the load lets the member fetch only the ids of the batches that it lacks.
 pub fn takes_bare_parts(cx: &Context, safety: &Safety) -> bool {
     cx.log_rate.is_high() && safety.may_adopt_bare_parts(safety.log().certified_height().next())
+}
+
+/// Whether it asks for bare parts from this height on. With fewer copies, no peer may have more.
+pub fn asks_for_bare_parts(cx: &Context, safety: &Safety, from: Height) -> bool {
+    takes_bare_parts(cx, safety) || safety.is_hurrying() || safety.has_fewer_copies_at(from)
+}
+
+/// Hurrying (R24): whether one more fault would stop the `working` peers, while this member has so much to
+/// fetch that they would then wait for it.
+pub fn must_hurry(cx: &Context, safety: &Safety, working: MemberSet) -> bool {
+    let shown = safety.highest_shown().map_or(0, |shown| shown.header.end_index());
+    let lacking = shown.saturating_sub(safety.log().last().end_index());
+    working.len() <= cx.committee.quorum() && cx.log_rate.is_large_backlog(lacking)
 }
 
 /// Whether it has caught up and may sign.

@@ -118,3 +118,24 @@ fn false_bare_parts_and_those_that_were_not_asked_for_are_not_taken() {
     assert!(outcome.bare_batches > 0);
     assert_eq!(outcome.coverage.count(Path::RecoveredFromWipe), 1);
 }
+
+/// From whole batches, the first four were still fetching when the second four died (R24).
+#[test]
+fn members_that_return_to_a_committee_without_slack_vote_before_they_have_the_payloads() {
+    let experiment = Experiment::of(
+        "--members 13 --rate 40 --scale 20 --mbit 400 --swap 8000 --ms 14000 --bare-parts-from-mbit 130",
+    );
+    let outcome = play(&experiment.scenario());
+    let figures = experiment.figures(&outcome);
+    assert!(outcome.bare_batches > 0 && figures.worst.p99_ms < 1_000, "{figures}");
+}
+
+/// Nothing is posted meanwhile. Each is the fourth of a committee that needs three, and so hurries.
+#[test]
+fn every_member_may_go_back_to_an_old_disk_in_turn_if_each_fetches_what_it_owes() {
+    let mut scenario = busy(0, 4).with(500, 16_000, &[0, 1, 2, 3], Fault::LedgerCutOff);
+    for member in 0..4 {
+        scenario = scenario.with(2_000 + 3_500 * u64::from(member), 500, &[member], Fault::Rollback);
+    }
+    assert!(play(&scenario).owed_batches > 0);
+}

@@ -51,7 +51,7 @@ pub(super) struct MemberStatus {
     voting: bool,
     /// Whether it casts no vote until the next view, as after a start.
     abstaining: bool,
-    /// With fewer copies, how many batches it must still have whole before it is ready.
+    /// How many batches it must still have whole before it is ready.
     owed_batches: u64,
     /// Its view.
     view: u64,

@@ -54,6 +54,11 @@ impl LogRate {
         load
     }
 
+    /// Whether so many transactions are more than a span holds at the least rate that counts as high.
+    pub fn is_large_backlog(&self, transactions: u64) -> bool {
+        transactions.saturating_mul(self.mean_bytes as u64) > self.high_bytes
+    }
+
     pub fn is_high(&self) -> bool {
         self.high_ms.is_some()
     }

@@ -1,8 +1,9 @@
 //! When the log may take bare parts (R21), and which such batches the member then owes (R23).
 //!
 //! Any disk may have forgotten payloads that the member voted with or claimed, and others count on it to
-//! hold those. All of them lie below its fresh block. So by default it takes every batch whole up to
-//! there. With fewer copies no peer may have a whole batch, so it takes bare parts and marks them.
+//! hold those. All of them lie below its fresh block. So as a rule it takes every batch whole up to
+//! there. With fewer copies no peer may have a whole batch, so it takes bare parts and marks them. So
+//! does a member that the committee may need at any moment (R24).
 
 use larkspur_chain::{HeldEntries, Log};
 use larkspur_proof::{Committee, Committees, Height};
@@ -12,7 +13,18 @@ use super::Safety;
 impl Safety {
     /// Whether the batch at this height may join the log with bare parts.
     pub fn may_adopt_bare_parts(&self, height: Height) -> bool {
-        self.remembers_its_payloads() || self.has_fewer_copies_at(height)
+        self.remembers_its_payloads() || self.is_hurrying() || self.has_fewer_copies_at(height)
+    }
+
+    /// Hurrying (R24): lets the rest of this start take bare parts and owe them, in any network.
+    pub fn hurry(&mut self) {
+        self.has_hurried = true;
+    }
+
+    /// Whether it does so. A member that is known to have lost its disk does not, so that it has every
+    /// payload again by the time it may sign.
+    pub fn is_hurrying(&self) -> bool {
+        self.has_hurried && !self.is_start_complete() && !self.signer.is_recovering()
     }
 
     /// Whether this height lies in an epoch with fewer copies. A batch has the copies of its own epoch.

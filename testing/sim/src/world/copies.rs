@@ -74,6 +74,12 @@ impl World<'_> {
         }
     }
 
+    pub(super) fn owes(&self, host: usize, status: &Status) -> bool {
+        let disk = &self.hosts[host].disk;
+        disk.certified_height() < status.last_owed
+            || disk.owed_above(self.ledger.settled_height()).next().is_some()
+    }
+
     /// A member that says that it is ready no longer counts toward f, and must have all that it had.
     pub(super) fn watch_readiness(&mut self, host: usize, status: &Status) {
         let (machine, disk) = (self.hosts[host].address.member, &self.hosts[host].disk);
@@ -81,8 +87,7 @@ impl World<'_> {
             && status.refusing.is_none()
             && status.voting
             && disk.wanted().is_none()
-            && disk.certified_height() >= status.last_owed
-            && disk.owed_above(self.ledger.settled_height()).next().is_none()
+            && !self.owes(host, status)
         {
             self.trace(format_args!("{host} has restored its payloads"));
             self.log.payloads.restoring.remove(machine);
