@@ -98,7 +98,8 @@ impl Debtor {
     }
 
     async fn fetch_each_once(&self) {
-        let (mut open, mut below, mut at_once) = (FuturesUnordered::new(), Height(u64::MAX), LEAST_AT_ONCE);
+        let (mut open, mut below, mut at_once) =
+            (FuturesUnordered::new(), Height(u64::MAX), LEAST_AT_ONCE);
         loop {
             while open.len() < at_once
                 && let Some(height) = self.whole.log().last_owed_below(below)

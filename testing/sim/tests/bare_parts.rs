@@ -135,7 +135,8 @@ fn members_that_return_to_a_committee_without_slack_vote_before_they_have_the_pa
 fn every_member_may_go_back_to_an_old_disk_in_turn_if_each_fetches_what_it_owes() {
     let mut scenario = busy(0, 4).with(500, 16_000, &[0, 1, 2, 3], Fault::LedgerCutOff);
     for member in 0..4 {
-        scenario = scenario.with(2_000 + 3_500 * u64::from(member), 500, &[member], Fault::Rollback);
+        scenario =
+            scenario.with(2_000 + 3_500 * u64::from(member), 500, &[member], Fault::Rollback);
     }
     assert!(play(&scenario).owed_batches > 0);
 }
