@@ -132,11 +132,13 @@ fn members_that_return_to_a_committee_without_slack_vote_before_they_have_the_pa
 
 /// Nothing is posted meanwhile. Each is the fourth of a committee that needs three, and so hurries.
 #[test]
-fn every_member_may_go_back_to_an_old_disk_in_turn_if_each_fetches_what_it_owes() {
-    let mut scenario = busy(0, 4).with(500, 16_000, &[0, 1, 2, 3], Fault::LedgerCutOff);
-    for member in 0..4 {
-        scenario =
-            scenario.with(2_000 + 3_500 * u64::from(member), 500, &[member], Fault::Rollback);
+fn members_that_have_hurried_fetch_what_they_owe_so_that_2f_may_then_lose_their_disks() {
+    let crash = Fault::Crash(LastWrite::Lost);
+    let mut scenario = busy(0, 4).with(500, 10_000, &[0, 1, 2, 3], Fault::LedgerCutOff);
+    for member in 0..2 {
+        scenario = scenario.with(1_000 + 4_000 * u64::from(member), 500, &[member], crash);
     }
-    assert!(play(&scenario).owed_batches > 0);
+    let outcome = play(&scenario.with(9_500, 50, &[2, 3], Fault::LostDisk));
+    assert!(outcome.owed_batches > 0);
+    assert_eq!(outcome.coverage.count(Path::RecoveredFromWipe), 2);
 }
