@@ -110,6 +110,8 @@ These twenty decisions still shape the design. The sections after this one list 
 - [2482](2482-keep-batches-with-bare-parts.md) The store keeps batches with bare parts, which take a ninth of the bytes. It lists what catching up from them still needs.
 - [2680](2680-catch-up-from-ids-and-stand-aside.md) A member that cannot carry a high load follows the log by ids, and returns when it is needed. The gap when others die fell from 8 s to 0.6 s.
 - [2520](2520-a-look-up-reads-only-its-entry.md) Every node keeps the trees of all its batches, so a look-up reads 4 KiB. At twice its capacity, refusals cost too much to meet the target.
+- [2880](2880-fewer-copies-on-the-disk.md) With fewer copies, a block on disk may have manifests, and a start marks the batches that it owes. A change of committee could lose claimed payloads.
+- [2881](2881-vote-from-ids-when-there-is-no-slack.md) A restarted member catches up from ids, and owes the payloads, if one more fault would stop the others.
 - [2720](2720-only-a-command-marks-an-archive.md) Only a command marks an archive. A log file goes only with a proof from just before, and those checks are paced.
 - [2721](2721-the-ledger-copies-its-history-while-it-serves.md) A ledger that has lost a disk forces at once, and copies its batches meanwhile.
 - [2722](2722-look-ups-get-their-threads-past-a-busy-network.md) Under overload, the disk's threads idled behind the network's. Answers rose from half of the capacity to about four fifths.
