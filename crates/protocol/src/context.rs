@@ -136,8 +136,10 @@ impl Context {
     }
 
     /// Optimistic proposals (L8): the most that Byzantine lanes can make a leader serve to every voter.
+    /// Headroom does not raise it before a high load has begun.
     pub fn optimistic_bytes(&self) -> usize {
-        self.full_block().bytes / 2
+        let earned = self.distance.scale_block(self.scale.full_block(self.clock.now_ms));
+        if self.takes_manifests() { self.full_block().bytes / 2 } else { earned.bytes / 2 }
     }
 
     /// Whether a peer is reachable, and says that it has caught up.

@@ -5,6 +5,7 @@
 
 use larkspur_proof::{MemberId, MemberSet};
 
+use super::QUEUE_MS;
 use crate::{Load, context::Context};
 
 /// Requests for a lane's bundles count together if they come within this time of the first. It is also
@@ -22,6 +23,14 @@ const MOST_TIMES: usize = 4;
 pub fn advance_bytes(cx: &Context, growth: Load) -> usize {
     let usual = cx.optimistic_bytes() / cx.committee.max_faulty().max(1);
     if cx.takes_manifests() { (growth.bytes / 2).clamp(usual, MOST_TIMES * usual) } else { usual }
+}
+
+/// Whether a lane's bundles queue on their way to its holders, as one that came at `since_ms` is not
+/// available yet. Voters that take manifests would not ask for such a bundle, so nothing else would end the
+/// lane's advance, and every block would wait for that queue.
+pub fn is_link_full(cx: &Context, since_ms: Option<u64>) -> bool {
+    let usual_ms = cx.round_trip_ms + cx.tick_ms() + QUEUE_MS;
+    cx.takes_manifests() && since_ms.is_some_and(|since_ms| since_ms + usual_ms < cx.clock.now_ms)
 }
 
 /// Who has lately had to ask for one lane's bundles.

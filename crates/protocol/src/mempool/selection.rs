@@ -7,7 +7,11 @@ use larkspur_proof::MemberId;
 use larkspur_safety::Safety;
 
 use super::{
-    Mempool, advance::advance_bytes, availability::Tally, pool::PooledLane, stockpiles::Budgets,
+    Mempool,
+    advance::{advance_bytes, is_link_full},
+    availability::Tally,
+    pool::PooledLane,
+    stockpiles::Budgets,
 };
 use crate::context::Context;
 
@@ -37,13 +41,13 @@ impl Mempool {
     pub fn select(&mut self, cx: &Context, safety: &Safety, parent: &ChainState) -> Selection {
         let (committed, now_ms) = (&safety.committed_state().cursors, cx.clock.now_ms);
         let lanes = self.pool.lanes.iter().zip(committed.iter().zip(&parent.cursors));
-        let left = |(lane, (&from, &to)): (&PooledLane, (&Cursor, &Cursor))| match lane
-            .shortage
-            .is_paused(now_ms)
-        {
-            true => 0,
-            false => advance_bytes(cx, lane.growth.peak(now_ms))
-                .saturating_sub(lane.at_risk_bytes(from, to)),
+        let left = |(lane, (&from, &to)): (&PooledLane, (&Cursor, &Cursor))| {
+            let is_held_up = is_link_full(cx, lane.unavailable_since_ms(from));
+            match lane.shortage.is_paused(now_ms) || is_held_up {
+                true => 0,
+                false => advance_bytes(cx, lane.growth.peak(now_ms))
+                    .saturating_sub(lane.at_risk_bytes(from, to)),
+            }
         };
         let limits = (cx.full_block(), lanes.map(left).collect());
         let budgets = Budgets::after(cx, safety, &self.pool.lanes, parent.ballot.block);
@@ -166,6 +170,12 @@ impl PooledLane {
     fn can_be_served(&self, name: &BundleRef) -> bool {
         self.get(name).is_some_and(|it| it.whole().is_some())
             || self.availability.has_honest_holder(name)
+    }
+
+    /// When the first bundle from `from` on that is not available came.
+    fn unavailable_since_ms(&self, from: Cursor) -> Option<u64> {
+        let mut names = self.acknowledged.names(from..);
+        self.arrived_ms(names.find(|name| !self.availability.is_available(name))?)
     }
 
     /// How much of the bundles from `from` to `to` a leader may have to serve.
