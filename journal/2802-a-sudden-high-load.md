@@ -20,7 +20,7 @@ For these runs the load began with the measurement, and each transaction cost th
 | option | p50/p99 | |
 |---|---|---|
 | As it was | 460/714 | |
-| Slow start grows by three times what is certified, from half the rate | 341/552 | |
+| Slow start grows by three times what is certified, from half the rate | 341/552 | Rejected. With 16 members and a flood of twice their capacity, a light client had 637/778 in the second second, against 415/518. |
 | Start with four times the window and block (`headroom`) | 302/494 | **Chosen**, with fewer copies. |
 | That, and manifests at any load | 251/381 | The limit of the next row. |
 | That, and manifests once a quorum says that their lanes are busy | 237/388 | **Chosen.** Its build also has other changes, which took about 10 ms off every median. |

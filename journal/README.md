@@ -359,6 +359,7 @@ These twenty decisions still shape the design. The sections after this one list 
 - [2763](2763-two-lanes-against-the-window-on-31-machines.md) On 31 machines the window beat two lanes, and stays.
 - [2764](2764-where-the-time-goes-with-bare-parts.md) Where the time goes on 31 machines without IFMA: in checks, and in serving a region that returns.
 - [2762](2762-a-heavy-client-leaves-slow-members.md) The Rust SDK counts a slow member as farther by a part of its excess, so that a heavy client leaves it too.
+- [2800](2800-choosing-and-moving-holders.md) Every lane takes its holders from one ring that interleaves the sites, and leaves those that are slow.
 - [2801](2801-deferred-acknowledgements.md) In a large committee, small bundles are acknowledged at first only to their own members and the leaders.
 - [2802](2802-a-sudden-high-load.md) A network with fewer copies starts with a wide window and large blocks, and takes manifests as soon as its lanes are busy.
 - [2540](2540-split-the-command-line.md) The command line is two libraries and an empty binary, so an edit to the protocol compiles a third less.

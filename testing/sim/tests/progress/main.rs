@@ -6,6 +6,7 @@ mod backoff;
 mod fetching;
 mod found;
 mod high_load;
+mod holders;
 mod idling;
 mod load;
 mod recovery;
