@@ -155,7 +155,7 @@ impl Mempool {
         send_if_any(cx, Recipient::All, Acknowledgements { queue_ms, ..said(cx.me, stuck, names) });
         let own = &self.pool.lanes[cx.me.index()];
         for peer in cx.peers.heard().iter().filter(|&peer| !self.withholding.applies_to(peer)) {
-            self.retransmission.ask(cx, (&self.lane, own), peer, then_ms);
+            self.retransmission.ask(cx, (&self.lane, &self.dispersal, own), peer, then_ms);
         }
     }
 
@@ -173,10 +173,7 @@ impl Mempool {
         (attempt, mut cursors): (u64, Vec<Cursor>),
     ) {
         let (pooled, sequenced) = (&self.pool[from], &safety.tree().root().cursors);
-        cursors.retain(|&cursor| {
-            cursor >= sequenced[from.index()]
-                && !pooled.has_received(cursor, cx.takes_manifests_of(from))
-        });
+        cursors.retain(|&cursor| cursor >= sequenced[from.index()] && !pooled.has_received(cursor));
         if !cursors.is_empty() && !is_far_behind(safety) {
             cx.outbox.send(Recipient::One(from), NonVoting::Lost(attempt, cursors));
         }

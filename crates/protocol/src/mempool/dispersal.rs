@@ -53,12 +53,15 @@ impl Dispersal {
 
     /// What to send to a peer that has missed a bundle.
     pub fn copy_for(&self, peer: MemberId, bundle: &Arc<Bundle>) -> NonVoting {
-        match self.spreads.get(&bundle.name().cursor) {
-            Some(Spread::Partly(takers)) if takers.contains(peer) => {
-                NonVoting::Manifest(bundle.manifest().clone())
-            }
-            _ => NonVoting::Bundle(bundle.clone()),
+        match self.is_manifest_for(peer, bundle.name().cursor) {
+            true => NonVoting::Manifest(bundle.manifest().clone()),
+            false => NonVoting::Bundle(bundle.clone()),
         }
+    }
+
+    /// Whether a peer has been sent only the manifest of the bundle at `cursor`.
+    pub fn is_manifest_for(&self, peer: MemberId, cursor: Cursor) -> bool {
+        matches!(self.spreads.get(&cursor), Some(Spread::Partly(takers)) if takers.contains(peer))
     }
 
     /// Since when all have been sent the payloads of the bundle at `cursor`, which is 0 if they were at once.

@@ -57,11 +57,10 @@ impl PooledLane {
         self.acknowledged.get(name).or_else(|| self.waiting.get(name))
     }
 
-    /// Whether the lane's own member has sent a bundle at this cursor that is still here, in a form
-    /// that this member has acknowledged or may.
-    pub fn has_received(&self, cursor: Cursor, takes_manifests: bool) -> bool {
-        let is_usable = |it: &Held| takes_manifests || it.bundle.whole().is_some();
-        self.acknowledged.at(cursor).is_some() || self.waiting.at(cursor).is_some_and(is_usable)
+    /// Whether the lane's own member has sent a bundle at this cursor whole, and that is still here.
+    pub fn has_received(&self, cursor: Cursor) -> bool {
+        let held = self.acknowledged.at(cursor).or_else(|| self.waiting.at(cursor));
+        held.is_some_and(|it| it.bundle.whole().is_some())
     }
 
     /// Adds a bundle's payloads to its manifest, if that is here.

@@ -27,16 +27,19 @@ impl Retransmission {
         Self { peers: vec![Peer::default(); size] }
     }
 
-    /// Asks a peer about the bundles that it has not acknowledged, if one was sent by `then_ms`.
+    /// Asks a peer about the bundles that it has not acknowledged in the form in which they were sent, if
+    /// one was sent by `then_ms`.
     pub fn ask(
         &mut self,
         cx: &mut Context,
-        (lane, pooled): (&OwnLane, &PooledLane),
+        (lane, dispersal, pooled): (&OwnLane, &Dispersal, &PooledLane),
         to: MemberId,
         then_ms: u64,
     ) {
         let names = lane.sent().map(|bundle| bundle.name()).filter(|name| {
-            pooled.availability.tally(name).is_none_or(|it| !it.acknowledged.contains(to))
+            let will_do = dispersal.is_manifest_for(to, name.cursor);
+            let tally = pooled.availability.tally(name);
+            tally.is_none_or(|it| !if will_do { it.acknowledged } else { it.whole }.contains(to))
         });
         let mut names = names.peekable();
         if names.peek().is_some_and(|oldest| pooled.arrived_ms(oldest) <= Some(then_ms)) {

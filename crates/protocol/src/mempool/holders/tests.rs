@@ -243,6 +243,31 @@ fn a_member_that_wakes_from_a_pause_blames_no_holder() {
     }
 }
 
+/// Otherwise the bundle would never have enough whole acknowledgements, and its lane would halt.
+#[test]
+fn payloads_that_were_lost_after_their_manifest_are_sent_again() {
+    let (owner, name) = &mut sender();
+    let (peers, bundle) = (peers(owner), owner.mempool.bundle(name).unwrap().clone());
+    hear(owner, *name, [&peers[..5], &peers[5..], &[]]);
+    assert_eq!(step(owner, 800), [&peers[5..], &[]]);
+    owner.mempool.repeat(&mut owner.cx, 0);
+    let question = owner.cx.outbox.take().into_iter().find_map(|action| match action {
+        Action::Send(to, Message::Unacknowledged(attempt, cursors)) => Some((to, attempt, cursors)),
+        _ => None,
+    });
+    let (to, attempt, cursors) = question.expect("it asks");
+    assert_eq!(to, Recipient::One(peers[5]));
+
+    let peer = &mut member(2);
+    receive(peer, &bundle, false);
+    peer.mempool.on_unacknowledged(&mut peer.cx, &peer.safety, name.lane, (attempt, cursors));
+    let [Action::Send(_, Message::Lost(attempt, cursors))] = &peer.cx.outbox.take()[..] else {
+        panic!("a manifest passed for the bundle");
+    };
+    owner.mempool.on_lost(&mut owner.cx, peers[5], (*attempt, cursors));
+    assert_eq!(step(owner, 801), [&peers[5..], &[]]);
+}
+
 #[test]
 fn a_bundle_that_is_due_is_not_sent_again() {
     let (member, name) = &mut sender();
