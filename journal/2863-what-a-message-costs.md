@@ -29,3 +29,15 @@ A broadcast was already encoded once, all that waits for a peer already went in 
 | Small bundles share the control connection's writes | 0.25 cores, for a third fewer packets | A lost bundle would hold up votes again, and a lane's order would span two connections. |
 
 **Nothing was built.** The machines had 0.9 cores idle, and transactions waited for the window and for full blocks. The cost that is left is for each packet, so only the protocol can cut it, by speaking less often.
+
+## Threads that wait for a core
+
+On 31 machines that were full of checks, the links' threads ran for 0.5 cores and waited for 0.85, and the replica's ran for 0.34 and waited for 0.39. A thread that wakes does not preempt a check that is merely nicer.
+So we tried `SCHED_IDLE` for the threads that check, with `chrt`. Four members shared four cores at 30,000 a second, on a busy machine, alternately:
+
+| | p50/p99, ms |
+|---|---|
+| Nice 5, as now | 157/214, 152/216, 158/270 |
+| `SCHED_IDLE` | 175/400, 214/468, 213/527 |
+
+Admission and verdicts wait for checks, so the waiting only moved. It was not tried where a member has a machine to itself.
