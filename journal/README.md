@@ -241,6 +241,7 @@ These twenty decisions still shape the design. The sections after this one list 
 - [2860](2860-what-a-returning-region-costs.md) A returning region cost a change of leader, and members that said too soon that they worked. Pacing its batches would not help.
 - [2861](2861-gather-parts-from-their-holders.md) With fewer copies, whoever posts or serves a batch asks all peers which parts they have, and takes each part once.
 - [2863](2863-what-a-message-costs.md) With a hundred members the links have no hot spot, and the cost is in packets and wake-ups. Nothing was built.
+- [2864](2864-a-cold-start-waited-for-receive-windows.md) A sudden load waited up to 600 ms for the kernel to widen the links' receive windows, so they now begin wide.
 - [2862](2862-clients-and-narrow-uplinks.md) The Rust SDK keeps a member with a narrow uplink just below its limit.
 - [2396](2396-where-the-time-goes-after-the-first-changes.md) The same after the first changes to leaders, checks, links and the window. The highest rate has not been shown to rise, and CUBIC stays the default.
 - [2392](2392-where-the-time-goes-before-the-pipeline.md) Where the time goes on 31 and 100 machines, beside the limit and two peers, before the members' coordination was changed.

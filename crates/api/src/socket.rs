@@ -41,9 +41,37 @@ pub fn tune(socket: &impl AsFd) -> io::Result<()> {
 
 /// Connects a socket that has been [tuned](tune).
 pub async fn connect(address: SocketAddr) -> io::Result<TcpStream> {
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-    tune(&socket)?;
+    tuned_for(address)?.connect(address).await
+}
+
+/// As [`connect`], with [a wide window](widen_window).
+pub async fn connect_wide(address: SocketAddr) -> io::Result<TcpStream> {
+    let socket = tuned_for(address)?;
+    widen_window(&socket)?;
     socket.connect(address).await
+}
+
+fn tuned_for(address: SocketAddr) -> io::Result<TcpSocket> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    tune(&socket).map(|()| socket)
+}
+
+/// As much as Linux lets a sender have in flight, by default.
+const WIDE_WINDOW_BYTES: usize = 4 << 20;
+
+/// Gives a socket that is not connected yet, or a listener's connections, a wide receive window from the
+/// start. The kernel begins with 64 KiB, and with large packets takes up to a second to follow a sudden
+/// load (journal 2864). Says whether the system allows it.
+pub fn widen_window(socket: &impl AsFd) -> io::Result<bool> {
+    // A buffer that has been set grows no more, so none is set unless all of it would be granted.
+    let trial = TcpSocket::new_v4().or_else(|_| TcpSocket::new_v6())?;
+    // Linux grants twice what is asked, for its own records.
+    let is_granted = trial.set_recv_buffer_size(WIDE_WINDOW_BYTES as u32).is_ok()
+        && trial.recv_buffer_size()? as usize >= 2 * WIDE_WINDOW_BYTES;
+    if is_granted {
+        socket2::SockRef::from(socket).set_recv_buffer_size(WIDE_WINDOW_BYTES)?;
+    }
+    Ok(is_granted)
 }
 
 /// Has the kernel take output only while less than `bytes` are unsent. Otherwise it holds megabytes
@@ -61,6 +89,18 @@ mod tests {
 
     use super::*;
     use crate::server::Listening;
+
+    #[tokio::test]
+    async fn a_window_is_wide_at_both_ends_or_else_is_left_to_the_kernel() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (is_wide, address) = (widen_window(&listener).unwrap(), listener.local_addr().unwrap());
+        let (near, far) =
+            (connect_wide(address).await.unwrap(), listener.accept().await.unwrap().0);
+        let bytes = |socket: &TcpStream| SockRef::from(socket).recv_buffer_size().unwrap();
+        let ordinary = bytes(&connect(address).await.unwrap());
+        let expected = if is_wide { 2 * WIDE_WINDOW_BYTES } else { ordinary };
+        assert_eq!([bytes(&near), bytes(&far)], [expected; 2]);
+    }
 
     #[tokio::test]
     async fn both_ends_of_a_connection_are_tuned_from_its_first_packet() {

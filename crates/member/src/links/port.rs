@@ -47,6 +47,11 @@ pub struct Port {
 impl Port {
     /// Anyone can ask for handshakes, so they get a thread that the replica does not share.
     pub fn open(listener: TcpListener) -> Self {
+        if !larkspur_api::socket::widen_window(&listener).is_ok_and(|is_wide| is_wide) {
+            tracing::info!(
+                "net.core.rmem_max is under 4 MiB, so links follow a sudden load slowly"
+            );
+        }
         let (answerers, shutter) = (Answerers::default(), CancellationToken::new());
         let (shared, opened) = (answerers.clone(), shutter.clone().cancelled_owned());
         let listening = Listening::start(listener, move |callers| async move {
