@@ -240,12 +240,14 @@ impl StandIn {
     }
 
     /// Shows its memory (G22a), and any `offer` from its backup. `newest` is the last header of the
-    /// caller's log. The inner error is what a ledger wants that is catching up (G22f).
+    /// caller's log, and `last_posted` is from the last answer. While transactions are forced, answers come
+    /// many times a second, so a long certificate is not sent twice. The inner error is what a ledger wants that is catching up (G22f).
     pub(crate) async fn witness(
         &self,
         newest: Option<&CertifiedHeader>,
         offer: &Excerpt,
         wait: bool,
+        last_posted: Option<CertifiedHeader>,
     ) -> Result<Result<Witnessed, Wanted>, Refusal> {
         let Kept { seen, draft: shown_draft, start_number } = self.memory.kept();
         // A ledger that was not reached may be catching up, and must then learn how far the log is.
@@ -260,6 +262,7 @@ impl StandIn {
             excerpt: (!offer.is_empty()).then(|| offer.encode()),
             draft: shown_draft.as_ref().map(Codec::to_bytes).unwrap_or_default().into(),
             keeps_drafts: true,
+            known_posted: last_posted.iter().flat_map(|it| it.header.digest().0).collect(),
         };
         let v1::WitnessResponse {
             newest,
@@ -279,7 +282,12 @@ impl StandIn {
             let newest = newest.unwrap_or_default();
             let start_number = optional::<StartNumber>(newest.start_number.clone())?;
             start_number.iter().try_for_each(|number| number.verify(&committee))?;
-            let (newest, posted) = (Seen::decode(newest)?, optional(posted_header)?);
+            let (newest, posted) =
+                (Seen::decode(newest)?, optional::<CertifiedHeader>(posted_header)?);
+            let posted = posted.map(|new| {
+                let is_omitted = new.certificate.signers.is_empty();
+                last_posted.filter(|last| is_omitted && last.header == new.header).unwrap_or(new)
+            });
             newest.verify(&committee)?;
             let claim = Disowning { shown: &seen, shown_draft: &shown_draft, newest: &newest };
             let disowned = optional(disowning)?.is_some_and(|it| claim.is_signed(&committee, &it));

@@ -2,6 +2,7 @@
 
 use std::{
     convert::Infallible,
+    future::ready,
     num::NonZero,
     path::{Path, PathBuf},
     sync::{Arc, LazyLock, mpsc},
@@ -127,8 +128,12 @@ impl Certifier {
 
     /// A verified share over a header's message. Peers would ban a member that sent a bad one.
     pub async fn share(&self, message: &Digest) -> Result<Share, Error> {
-        let signed = self.key.bytes_to_sign(message);
-        self.signer.sign(&signed, |signature| self.key.share_from(message, &signature)).await
+        let (signed, key, message) = (self.key.bytes_to_sign(message), self.key.clone(), *message);
+        // A pairing takes a millisecond, and an early share should not wait for a final one's.
+        let verify = move |signature: Vec<u8>| async move {
+            CALLS.spawn_blocking(move || key.share_from(&message, &signature)).await.ok()?
+        };
+        self.signer.sign(&signed, verify).await
     }
 
     /// Has the signer make one share, over a message that is no header's.
@@ -156,17 +161,17 @@ impl<T: Clone> Signer<T> {
         Self { remote: remote.clone(), client, recent: LruCache::new(REMEMBERED).into() }
     }
 
-    async fn sign(
+    async fn sign<F: Future<Output = Option<T>>>(
         &self,
         message: &[u8],
-        verify: impl FnOnce(Vec<u8>) -> Option<T>,
+        verify: impl FnOnce(Vec<u8>) -> F,
     ) -> Result<T, Error> {
         let name = RECENT_DOMAIN.hash(message);
         if let Some(known) = self.recent.lock().get(&name) {
             return Ok(known.clone());
         }
         let signed =
-            verify(self.client.sign(&self.remote.id, message).await?).ok_or_else(|| {
+            verify(self.client.sign(&self.remote.id, message).await?).await.ok_or_else(|| {
                 let why = format!("its signature is not by the key that {:?} was", self.remote.id);
                 Error::Unavailable(self.client.url.clone(), why)
             })?;
@@ -177,7 +182,7 @@ impl<T: Clone> Signer<T> {
 
 impl Signer<Bytes> {
     async fn as_ledger(&self, key: &LedgerKey, message: &[u8]) -> Result<Bytes, Error> {
-        let verify = |it: Vec<u8>| key.verify_bytes(message, &it).then(|| it.into());
+        let verify = |it: Vec<u8>| ready(key.verify_bytes(message, &it).then(|| it.into()));
         self.sign(message, verify).await
     }
 
@@ -199,13 +204,15 @@ impl Signer<Bytes> {
     }
 }
 
+/// Apart from a node's own threads, which may all be waiting for a disk or for these calls.
+static CALLS: LazyLock<Runtime> = LazyLock::new(|| {
+    let mut builder = Builder::new_multi_thread();
+    builder.worker_threads(1).max_blocking_threads(2).thread_name("signer").enable_all();
+    builder.build().expect("a process can start one more thread")
+});
+
 /// Runs a call on a thread of its own, so that the caller may be in any runtime or in none.
 fn wait_for<T: Send + 'static>(call: impl Future<Output = T> + Send + 'static) -> T {
-    static CALLS: LazyLock<Runtime> = LazyLock::new(|| {
-        let mut builder = Builder::new_multi_thread();
-        builder.worker_threads(1).thread_name("signer").enable_all();
-        builder.build().expect("a process can start one more thread")
-    });
     let (answer, answered) = mpsc::sync_channel(1);
     CALLS.spawn(async move { answer.send(call.await).ok() });
     answered.recv().expect("the runtime never stops")

@@ -121,7 +121,11 @@ impl Witness {
     ) -> Result<bool, Refusal> {
         // Read before the call, so that any round that it has absorbed is older than the answer.
         let newest = self.newest_header().await;
-        let answer = self.ledger.witness(newest.as_deref(), &std::mem::take(offer), wait).await?;
+        let last_posted = self.posted.borrow().header.clone().filter(|_| wait);
+        let answer = self
+            .ledger
+            .witness(newest.as_deref(), &std::mem::take(offer), wait, last_posted)
+            .await?;
         let Witnessed { newest: answer, draft, start_number, disowned, posted, excerpt, clock_ms } =
             answer.map_err(|wanted| {
                 *offer = self.ledger.memory().backup().excerpt(wanted);

@@ -439,6 +439,21 @@ async fn a_ledger_that_has_lost_its_batches_still_shows_the_last_posted_certific
     assert_eq!(answer.posted_header, batches[1].certified.to_bytes(), "it shows no certificate");
 }
 
+#[tokio::test]
+async fn a_long_posted_certificate_is_left_out_only_for_a_witness_that_has_it() {
+    let ledger = TestLedger::with(Fixture::new(4).with_ml_dsa(), Duration::from_secs(3_600));
+    let batch = ledger.fixture.log().append(1, Vec::new());
+    ledger.post(&[&batch]).await.unwrap();
+    let short = batch.certified.without_long_certificate().to_bytes();
+    for (known, expected) in
+        [(batch.header().digest(), short), (batch.header().parent, batch.certified.to_bytes())]
+    {
+        let request =
+            v1::WitnessRequest { known_posted: known.to_bytes().into(), ..Default::default() };
+        assert_eq!(call(&ledger, 0, request).await.unwrap().posted_header, expected);
+    }
+}
+
 /// A peer that answers nothing but its newest round.
 struct Peer(FinalRound);
 

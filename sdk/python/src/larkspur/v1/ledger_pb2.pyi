@@ -164,7 +164,7 @@ class Wanted(_message.Message):
     def __init__(self, round: _Optional[int] = ..., slot: _Optional[_Union[_common_pb2.Position, _Mapping]] = ...) -> None: ...
 
 class WitnessRequest(_message.Message):
-    __slots__ = ("seen", "certified_header", "wait", "wanted", "excerpt", "draft", "keeps_drafts")
+    __slots__ = ("seen", "certified_header", "wait", "wanted", "excerpt", "draft", "keeps_drafts", "known_posted")
     SEEN_FIELD_NUMBER: _ClassVar[int]
     CERTIFIED_HEADER_FIELD_NUMBER: _ClassVar[int]
     WAIT_FIELD_NUMBER: _ClassVar[int]
@@ -172,6 +172,7 @@ class WitnessRequest(_message.Message):
     EXCERPT_FIELD_NUMBER: _ClassVar[int]
     DRAFT_FIELD_NUMBER: _ClassVar[int]
     KEEPS_DRAFTS_FIELD_NUMBER: _ClassVar[int]
+    KNOWN_POSTED_FIELD_NUMBER: _ClassVar[int]
     seen: Signed
     certified_header: bytes
     wait: bool
@@ -179,7 +180,8 @@ class WitnessRequest(_message.Message):
     excerpt: Excerpt
     draft: bytes
     keeps_drafts: bool
-    def __init__(self, seen: _Optional[_Union[Signed, _Mapping]] = ..., certified_header: _Optional[bytes] = ..., wait: _Optional[bool] = ..., wanted: _Optional[_Union[Wanted, _Mapping]] = ..., excerpt: _Optional[_Union[Excerpt, _Mapping]] = ..., draft: _Optional[bytes] = ..., keeps_drafts: _Optional[bool] = ...) -> None: ...
+    known_posted: bytes
+    def __init__(self, seen: _Optional[_Union[Signed, _Mapping]] = ..., certified_header: _Optional[bytes] = ..., wait: _Optional[bool] = ..., wanted: _Optional[_Union[Wanted, _Mapping]] = ..., excerpt: _Optional[_Union[Excerpt, _Mapping]] = ..., draft: _Optional[bytes] = ..., keeps_drafts: _Optional[bool] = ..., known_posted: _Optional[bytes] = ...) -> None: ...
 
 class WitnessResponse(_message.Message):
     __slots__ = ("newest", "disowned", "posted_header", "excerpt", "wanted", "draft", "clock_ms", "disowning")
