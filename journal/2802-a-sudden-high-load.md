@@ -28,3 +28,8 @@ For these runs the load began with the measurement, and each transaction cost th
 A larger first window lets more of a sudden overload in, so a default network keeps the old one unless its operators set `headroom`. At 400,000 a second, 3 took its first second from 240/483 to 204/430.
 
 Two other signs of a sudden load were rejected by reasoning. Bytes that arrive can be Byzantine lanes' junk, which would keep manifests on through a stall. A member's own lane alone would give a few heavy clients the delay of manifests at an ordinary load.
+
+## On machines
+
+**It did not help there.** With headroom, the first three seconds had 630/2,310, 589/1,089 and 446/696 ms, on somewhat slower machines. The window no longer bound the first 400 ms, but the members' TCP receive windows did ([2864](2864-a-cold-start-waited-for-receive-windows.md)), and a leader was then replaced for being slow.
+The simulator's slow start had been too mild to show that. Opening a full window to twice the headroom, without waiting for certificates, changed nothing in the simulator (372/527 against 376/533 with `--slow-start-ms 110`), and was not kept.
