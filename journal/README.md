@@ -300,6 +300,7 @@ These twenty decisions still shape the design. The sections after this one list 
 - [2642](2642-fewer-checks-under-a-high-load.md) Under a high load a busy member leaves out its spare checks. One spare in place of two was undone. Every check is shared among threads.
 - [2820](2820-limits-that-follow-the-round-trip.md) Blocks and the window grow with the round trip, as the window took the world's jitter for a queue.
 - [2823](2823-a-longer-advance-with-manifests.md) With manifests a lane's advance follows its load, which gains about 25 ms with ten down.
+- [2961](2961-memory-with-no-sender-repeated.md) At 250,000 a second from senders that never repeat, a member levels off at 1.8 GiB.
 
 ## Testing
 
