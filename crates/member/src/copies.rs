@@ -13,19 +13,11 @@ pub enum CopiesError {
     /// Nothing would ever count as kept, so the few copies would stay the only ones (N14).
     #[error("with fewer copies on Ethereum, a member needs `archives` in its configuration")]
     NoArchive,
-    /// The rules have yet to be tested under attack.
-    #[error("this build takes no part in a committee with fewer copies than a quorum")]
-    NotAccepted,
 }
 
 /// Checks that the member may take a seat in `committee`, or sign a plan for it.
 pub fn check_copies(config: &Config, committee: &Committee) -> Result<(), CopiesError> {
     committee.check_copies()?;
-    if !committee.has_fewer_copies() {
-        return Ok(());
-    }
-    if committee.file().ledger.contract().is_some() && config.archives.is_empty() {
-        return Err(CopiesError::NoArchive);
-    }
-    Err(CopiesError::NotAccepted)
+    let lacks_archive = committee.file().ledger.contract().is_some() && config.archives.is_empty();
+    if committee.has_fewer_copies() && lacks_archive { Err(CopiesError::NoArchive) } else { Ok(()) }
 }
