@@ -120,7 +120,7 @@ impl Context {
         self.scale.full_block(self.clock.now_ms) != Load::BASE_BLOCK
     }
 
-    /// Whether this member acknowledges and votes with manifests in place of bundles (H1).
+    /// Whether this member acknowledges and votes with manifests in place of bundles (J1).
     pub fn takes_manifests(&self) -> bool {
         self.committee.has_fewer_copies() && self.manifest_mode.is_on(self.clock.now_ms)
     }

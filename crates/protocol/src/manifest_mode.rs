@@ -1,4 +1,4 @@
-//! Whether a member takes manifests in place of bundles (H1).
+//! Whether a member takes manifests in place of bundles (J1).
 
 /// A high load is forgotten once the log has not grown for this long. Attacks that stall the log thus
 /// bring back whole bundles, and with them the default's argument for liveness.

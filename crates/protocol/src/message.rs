@@ -164,7 +164,7 @@ messages! {
     38 => FinalWanted,
     /// "This epoch has closed, and I have left it" (N5).
     40 [CLOSING_BYTES] => Closed(proof: ClosingProof),
-    /// The manifest of the next bundle of the sender's lane, with the sender's signature (H2).
+    /// The manifest of the next bundle of the sender's lane, with the sender's signature (J2).
     41 => Manifest(manifest: Arc<Manifest>),
     /// The manifest of a bundle that was asked for, and the block of the request.
     42 => FetchedManifest(block: Option<BlockId>, manifest: Arc<Manifest>),
@@ -246,7 +246,7 @@ pub struct Acknowledgements {
     /// "These came from their own members, and I will keep them until my log passes them" (L4).
     pub held: Vec<BundleRef>,
     /// The same of bundles of which the sender has only the manifest, or of which it lacks an earlier
-    /// one whole (H4).
+    /// one whole (J4).
     pub manifests: Vec<BundleRef>,
     /// "A quorum acknowledged these half a deadline ago, and they are not committed" (L5).
     pub overdue: Vec<BundleRef>,
@@ -266,7 +266,7 @@ impl Acknowledgements {
     }
 }
 
-/// Where a member sends its lane's payloads, in a network with fewer copies (H2).
+/// Where a member sends its lane's payloads, in a network with fewer copies (J2).
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Appointment {
     /// Its lane's holders: itself, and then the others in the order in which they check (K1). With none
@@ -274,9 +274,9 @@ pub struct Appointment {
     pub holders: Vec<MemberId>,
     /// The lowest-numbered member that is very near it.
     pub site: MemberId,
-    /// Whether it takes manifests in place of other lanes' bundles (H1).
+    /// Whether it takes manifests in place of other lanes' bundles (J1).
     pub takes_manifests: bool,
-    /// Whether a quorum of lanes like its own would make a high load (H1).
+    /// Whether a quorum of lanes like its own would make a high load (J1).
     pub is_lane_busy: bool,
     /// The lanes that it wants whole although it takes manifests (K6).
     pub volunteers_for: MemberSet,

@@ -8,7 +8,7 @@ use larkspur_proof::{MemberId, MemberSet};
 
 /// Stepping in for a block counts as this many blocks that needed none.
 const STEP: u32 = 2;
-/// As long as a lane passes over a holder that has failed (H3).
+/// As long as a lane passes over a holder that has failed (J3).
 const VOLUNTEER_MS: u64 = 60_000;
 
 pub struct Volunteering {

@@ -6,7 +6,7 @@ use larkspur_proof::{MemberSet, Parameters};
 
 use crate::{Attack, Fault, Flood, Kind, LastWrite, Planned, Scenario, Target, rng::Rng};
 
-/// A high load is remembered for this long (R21, H1).
+/// A high load is remembered for this long (R21, J1).
 const HIGH_LOAD_MS: u64 = 11_000;
 
 impl Scenario {

@@ -131,7 +131,7 @@ fn round(cx: &Context, due_ms: u64, grace_ms: u64) -> u32 {
     (0..7).take_while(has_begun).count() as u32
 }
 
-/// A lane's own member replaces the holders that fail (H3). If it has failed itself, as many others
+/// A lane's own member replaces the holders that fail (J3). If it has failed itself, as many others
 /// step in as it lacks working holders.
 fn is_called_at_once(cx: &Context, mempool: &Mempool, block: BlockId, lane: MemberId) -> bool {
     let working = cx.responsive();

@@ -70,7 +70,7 @@ impl Mempool {
         }
     }
 
-    /// Acknowledges a bundle that this member has promised to keep: whole if it may (H4).
+    /// Acknowledges a bundle that this member has promised to keep: whole if it may (J4).
     pub(super) fn acknowledge_bundle(&mut self, cx: &Context, name: BundleRef, committed: Cursor) {
         let lane = &mut self.pool[name.lane];
         if !cx.committee.has_fewer_copies() {

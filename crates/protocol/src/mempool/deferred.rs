@@ -27,7 +27,7 @@ pub struct Deferred {
 
 impl Deferred {
     /// Takes the names that can wait out of `held`, and returns who is told which of them now. While
-    /// bundles have few holders, all need to know who those are (H4).
+    /// bundles have few holders, all need to know who those are (J4).
     pub fn defer(
         &mut self,
         cx: &Context,

@@ -1,4 +1,4 @@
-//! In which form each peer is sent this member's bundles: whole, or as manifests (H2, H5).
+//! In which form each peer is sent this member's bundles: whole, or as manifests (J2, J5).
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -98,7 +98,7 @@ impl Dispersal {
 }
 
 impl Mempool {
-    /// The holders that a lane's member last named, in its order (H2). With `None`, everyone is one.
+    /// The holders that a lane's member last named, in its order (J2). With `None`, everyone is one.
     pub fn appointed(&self, lane: MemberId) -> Option<&[MemberId]> {
         self.holders.appointed(lane)
     }
@@ -135,7 +135,7 @@ impl Mempool {
         }
     }
 
-    /// Fewer copies: moves the lane's duties (H3), and sends the payloads of its uncommitted bundles to
+    /// Fewer copies: moves the lane's duties (J3), and sends the payloads of its uncommitted bundles to
     /// those who need them now. Call it before new bundles are sent, as they must not overtake those.
     pub fn review_holders(
         &mut self,
@@ -173,7 +173,7 @@ impl Mempool {
         }
     }
 
-    /// Overdue bundles (H5): whether one of this member's must go whole to all. The last committed block
+    /// Overdue bundles (J5): whether one of this member's must go whole to all. The last committed block
     /// was proposed at `proposed_ms`.
     fn review_overdue(
         &mut self,

@@ -16,7 +16,7 @@ const MOST_AHEAD: usize = 16;
 impl Mempool {
     /// The bundles that this member lacks, of the available ones that a leader would take after
     /// `parent` (L3). The lanes take turns, as they do in a block. With each is whether its manifest
-    /// will do. It will not for one that is available only once this member has it whole (H4).
+    /// will do. It will not for one that is available only once this member has it whole (J4).
     pub fn lacking(&self, cx: &Context, parent: &ChainState) -> Vec<(BundleRef, bool)> {
         let mut lacking = Vec::new();
         for (id, &cursor) in cx.committee.ids().zip(&parent.cursors) {

@@ -1,4 +1,4 @@
-//! Fewer copies: which members get the payloads of this member's lane (H2), and how that duty moves (H3).
+//! Fewer copies: which members get the payloads of this member's lane (J2), and how that duty moves (J3).
 //!
 //! Each member chooses for its own lane, and nobody has to agree. A bad choice costs time, never safety:
 //! a vote needs claims that the payloads are stored (V11), whoever was appointed.
@@ -197,7 +197,7 @@ impl Holders {
         row
     }
 
-    /// Moving (H3): passes over the slowest holder, if one of the `rest` of the row is faster, and over
+    /// Moving (J3): passes over the slowest holder, if one of the `rest` of the row is faster, and over
     /// all that come before that one.
     fn replace_slowest(&mut self, (holders, rest): (&[MemberId], &[MemberId]), now_ms: u64) {
         let queue_ms = |peer: MemberId| self.members[peer.index()].mean_queue_us / 1_000;
@@ -215,7 +215,7 @@ impl Holders {
     }
 }
 
-/// Appointing (H2): holders are to the working members as `COPIES` is to a quorum.
+/// Appointing (J2): holders are to the working members as `COPIES` is to a quorum.
 fn holder_count(committee: &Committee, working: usize) -> usize {
     let (copies, quorum) = (committee.copies(), committee.quorum());
     let spare_members = working.saturating_sub(quorum);

@@ -29,7 +29,7 @@ pub struct PooledLane {
     /// What this member has promised to keep. At the bound it acknowledges no more.
     pub acknowledged: Queue,
     pub availability: Availability,
-    /// The bundles that this member has whole, but has acknowledged only as manifests so far (H4).
+    /// The bundles that this member has whole, but has acknowledged only as manifests so far (J4).
     pub completed: BTreeSet<BundleRef>,
     /// Since when f+1 members have voted for bundles that had yet to come (L13).
     voted_ms: BTreeMap<Cursor, u64>,
@@ -71,7 +71,7 @@ impl PooledLane {
         }
     }
 
-    /// Whole acknowledgements (H4): whether `me` has acknowledged whole all the uncommitted bundles of an
+    /// Whole acknowledgements (J4): whether `me` has acknowledged whole all the uncommitted bundles of an
     /// incarnation before `cursor`. A bundle that is due then never follows one that nobody holds.
     pub fn is_whole_before(&self, me: MemberId, cursor: Cursor, committed: Cursor) -> bool {
         let Some(sequence) = cursor.sequence.checked_sub(1) else { return true };

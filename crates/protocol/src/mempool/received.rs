@@ -1,4 +1,4 @@
-//! A bundle as a member has it: whole, or only its manifest (H1).
+//! A bundle as a member has it: whole, or only its manifest (J1).
 
 use std::sync::Arc;
 

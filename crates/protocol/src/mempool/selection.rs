@@ -86,7 +86,7 @@ impl Mempool {
             // All were sent a bundle of its own that it holds, but perhaps not one from before a restart.
             let is_own = move |it: &Tally| id == me && it.acknowledged.contains(me);
             let due_ms = |it: &Tally| Some(it.due_ms?.max(lane.last_turn.reached_ms()));
-            // Until all have been sent its payloads, the leader may not see the same quorum (H5).
+            // Until all have been sent its payloads, the leader may not see the same quorum (J5).
             let own_ms = move |name: &BundleRef, it: &Tally| {
                 let spread_ms = it.acknowledged_ms.zip(self.dispersal.whole_since_ms(name.cursor));
                 spread_ms.map(|(a, b)| a.max(b)).into_iter().chain(it.due_ms).min()
@@ -166,7 +166,7 @@ impl PooledLane {
         })
     }
 
-    /// Whether voters can get a bundle's payloads from this member, or from some honest one (H4).
+    /// Whether voters can get a bundle's payloads from this member, or from some honest one (J4).
     fn can_be_served(&self, name: &BundleRef) -> bool {
         self.get(name).is_some_and(|it| it.whole().is_some())
             || self.availability.has_honest_holder(name)

@@ -1,4 +1,4 @@
-//! Attacks on a committee with fewer copies: on manifests and holders (H1 to H5), on storage claims
+//! Attacks on a committee with fewer copies: on manifests and holders (J1 to J5), on storage claims
 //! (V10, V11), and on stepping in (K5).
 
 use std::sync::Arc;

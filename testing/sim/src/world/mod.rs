@@ -104,7 +104,7 @@ pub struct Outcome {
     pub owed_batches: u64,
     /// With fewer copies, how often a member was ready again after its disk was lost or damaged.
     pub restored_disks: u64,
-    /// The holders that each honest member named, and when (H2).
+    /// The holders that each honest member named, and when (J2).
     pub holders: BTreeMap<(MemberId, u64), MemberSet>,
     /// When each honest host published each batch.
     pub published_ms: BTreeMap<(usize, Height), u64>,

@@ -1,4 +1,4 @@
-//! With fewer copies, one member's link is too narrow for its share of the load (H3, L8). Nobody attacks.
+//! With fewer copies, one member's link is too narrow for its share of the load (J3, L8). Nobody attacks.
 
 use larkspur_sim::{Experiment, Figures};
 

@@ -1,4 +1,4 @@
-//! Which holders acknowledge this member's bundles, and then do not claim to have stored them (H3).
+//! Which holders acknowledge this member's bundles, and then do not claim to have stored them (J3).
 //!
 //! Only committed blocks count. A faulty leader can show any other to a few members alone, and honest
 //! holders would then seem to be at fault.

@@ -1,4 +1,4 @@
-//! The cyclic order of members from which every lane takes its holders (H2).
+//! The cyclic order of members from which every lane takes its holders (J2).
 //!
 //! A lane takes a stretch of the ring that begins with its own member, so all members hold equally many
 //! lanes. Each site's members are spaced evenly around the ring, so every stretch has its share of each
