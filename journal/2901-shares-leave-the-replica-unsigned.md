@@ -28,3 +28,17 @@ It checks almost nothing. A signer that refused two headers of one height would 
 It does refuse to appoint the ledger's successor by default, as that one signature would give away the key's power for good.
 
 A node's key file names the signer, and its configuration does not. So rotation, `key_command` and retiring keys work as before, and the present and the next key can be at different signers.
+
+## Numbers
+
+The aim was that a signer 1 ms away adds at most 5 ms. Two networks of `larkspur dev` ran on three cores of a busy machine, with a development build. One had its keys at a signer behind a relay that added 1 ms.
+`larkspur load` played on each in turn, and these are the medians of three such pairs.
+
+| | without a signer, ms | with one, ms |
+|---|---|---|
+| ML-DSA, all four members, 2,000 a second | 39.8, 40.6, 41.7 | 43.5, 43.7, 43.6 |
+| BLS, the same | 44.6, 47.7, 48.7 | 53.9, 57.9, 60.3 |
+| BLS, one member whom the quorum needs, 500 a second | 48.8, 43.6, 37.9 | 49.2, 43.4, 45.5 |
+
+ML-DSA meets the aim. **BLS missed it, by about 5 ms, with four members on three cores.** We believe that their eight extra pairings for each batch queued for those cores.
+Only the last row is from after we moved that check to threads of its own. It varies by more than the aim, so it settles nothing. Nothing was timed with 31 members, with the ledger's key, or against a real KMS.
