@@ -364,6 +364,7 @@ These twenty decisions still shape the design. The sections after this one list 
 - [2800](2800-choosing-and-moving-holders.md) Every lane takes its holders from one ring that interleaves the sites, and leaves those that are slow.
 - [2801](2801-deferred-acknowledgements.md) In a large committee, small bundles are acknowledged at first only to their own members and the leaders.
 - [2802](2802-a-sudden-high-load.md) A network with fewer copies starts with a wide window and large blocks, and takes manifests as soon as its lanes are busy.
+- [2840](2840-vote-on-claims.md) With fewer copies, a vote is signed at once and withheld until its payloads are stored. Verdicts may come later, and members step in for lanes that lack claims.
 - [2540](2540-split-the-command-line.md) The command line is two libraries and an empty binary, so an edit to the protocol compiles a third less.
 
 ## Bugs

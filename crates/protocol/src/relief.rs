@@ -2,6 +2,9 @@
 //!
 //! Checking signatures is the largest part of a member's work, and the only part that others can do
 //! for it. With f members down, the slowest machine sets the pace of all.
+//!
+//! With fewer copies only a lane's holders can do that, and slow members lose lanes anyway (J3). So nobody
+//! is relieved, but a holder checks as a spare wherever those before it are slower than it is.
 
 use std::cmp::Reverse;
 
@@ -14,6 +17,9 @@ use crate::mempool::QUEUE_MS;
 const MEAN_MS: u64 = 1_000;
 /// A longer queue counts as this long, so that one pause is soon forgotten.
 const LONGEST_MS: u64 = 500;
+
+/// A member whose queue is so much longer than another's is slower.
+const SLOWER_MS: u64 = 20;
 
 /// The queue that each member has lately reported with its acknowledgements (L6).
 pub struct Relief {
@@ -36,6 +42,12 @@ impl Relief {
         let weight_ms = (now_ms - std::mem::replace(reported_ms, now_ms)).min(MEAN_MS / 4);
         let queue_us = 1_000 * queue_ms.min(LONGEST_MS);
         *mean_us = (*mean_us * (MEAN_MS - weight_ms) + queue_us * weight_ms) / MEAN_MS;
+    }
+
+    /// The members that are not slower than `me`.
+    pub fn as_prompt_as(&self, me: MemberId, among: MemberSet) -> MemberSet {
+        let most_us = self.queues[me.index()].mean_us + 1_000 * SLOWER_MS;
+        among.iter().filter(|it| self.queues[it.index()].mean_us <= most_us).collect()
     }
 
     /// Those whose queues are long, and over twice the median. They are at most a fifth of the

@@ -70,8 +70,8 @@ pub struct Rows {
     max_faulty: usize,
     working: MemberSet,
     relieved: MemberSet,
-    /// The lanes for which this member is a further spare (K6).
-    volunteered: MemberSet,
+    /// The lanes for which this member is a further spare, with fewer copies (K4, K6).
+    covered: MemberSet,
     /// How many members check each lane at once, and how many would with the spares.
     checkers: usize,
     with_spares: usize,
@@ -87,7 +87,7 @@ impl Rows {
             (cx.committee.size(), cx.committee.max_faulty(), cx.committee.quorum());
         let (all, working) = (cx.committee.ids().collect(), cx.responsive());
         let row = |lane| Row::new(cx.me, all, lane, mempool.appointed(lane));
-        let rows = cx.committee.ids().map(row).collect();
+        let rows = Vec::from_iter(cx.committee.ids().map(row));
         let (needed, is_high) = (max_faulty + 1, cx.is_load_high());
         let spare = match is_high || cx.pace.is_short_of_cpu() {
             true => LEAST_SPARE,
@@ -96,24 +96,25 @@ impl Rows {
         let with_spares =
             size.min(needed.saturating_add(cx.tuning.spare_checkers.unwrap_or(spare)));
         let checkers = if is_busy { needed } else { with_spares };
-        let relieved = if is_high { cx.relief.relieved(working) } else { MemberSet::default() };
-        let volunteered =
-            if is_busy { MemberSet::default() } else { cx.held_lanes.lanes(cx.clock.now_ms) };
-        Self { me: cx.me, rows, max_faulty, working, relieved, volunteered, checkers, with_spares }
+        let relieves = is_high && !cx.takes_manifests();
+        let relieved = if relieves { cx.relief.relieved(working) } else { MemberSet::default() };
+        let covered = match cx.takes_manifests() && !is_busy {
+            true => {
+                let prompt = cx.relief.as_prompt_as(cx.me, working);
+                short_of(needed, prompt, cx.me, &rows).union(cx.held_lanes.lanes(cx.clock.now_ms))
+            }
+            false => MemberSet::default(),
+        };
+        Self { me: cx.me, rows, max_faulty, working, relieved, covered, checkers, with_spares }
     }
 
-    /// The lanes that this member checks without waiting for others. If it is relieved, those are only
-    /// the ones that have too few other holders for a verdict.
+    /// The lanes that this member checks without waiting for others.
     pub fn assigned(&self, dominant: Dominant) -> MemberSet {
-        let unrelieved = self.working.difference(self.relieved);
-        if !self.relieved.contains(self.me) {
-            return self.lanes(unrelieved, self.checkers, dominant).union(self.volunteered);
+        if self.relieved.contains(self.me) {
+            return MemberSet::default();
         }
-        let is_needed = |Row { holders, ahead }: &Row| {
-            let before = holders.intersection(unrelieved).union(ahead.intersection(self.relieved));
-            holders.contains(self.me) && before.len() <= self.max_faulty
-        };
-        (0..).map(MemberId).zip(&self.rows).filter(|it| is_needed(it.1)).map(|it| it.0).collect()
+        self.lanes(self.working.difference(self.relieved), self.checkers, dominant)
+            .union(self.covered)
     }
 
     /// The lanes that it checks once so many groups of `reserves` have been called. With all of them,
@@ -152,6 +153,13 @@ impl Rows {
     }
 }
 
+/// The lanes that `me` holds, and in whose rows fewer than `needed` of the `prompt` members come before it.
+fn short_of(needed: usize, prompt: MemberSet, me: MemberId, rows: &[Row]) -> MemberSet {
+    let is_short =
+        |row: &Row| row.holders.contains(me) && row.ahead.intersection(prompt).len() < needed;
+    (0..).map(MemberId).zip(rows).filter(|(_, row)| is_short(row)).map(|(lane, _)| lane).collect()
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -168,7 +176,7 @@ mod tests {
             max_faulty: 10,
             working,
             relieved,
-            volunteered: relieved,
+            covered: relieved,
             checkers,
             with_spares,
         }
@@ -188,6 +196,22 @@ mod tests {
                 assert_eq!(lanes(me).intersection(working).len(), 12);
             }
         }
+    }
+
+    #[test]
+    fn a_row_begins_with_the_holders_and_later_ones_cover_for_those_that_are_slow() {
+        let holders = [3, 9, 1, 7, 5].map(MemberId);
+        let covering = |slow: &[u8]| {
+            let prompt = ALL.difference(slow.iter().copied().map(MemberId).collect());
+            let covers = |&me: &MemberId| {
+                let row = Row::new(me, ALL, holders[0], Some(&holders));
+                !short_of(3, prompt, me, &[row]).is_empty()
+            };
+            Vec::from_iter(ALL.iter().filter(covers).map(|it| it.0))
+        };
+        assert_eq!(covering(&[]), [1, 3, 9]);
+        assert_eq!(covering(&[9]), [1, 3, 7, 9]);
+        assert_eq!(covering(&[9, 1, 7]), [1, 3, 5, 7, 9]);
     }
 
     #[test]
