@@ -7,6 +7,8 @@ const STALL_MS: u64 = 10_000;
 const LINGER_MS: u64 = 1_000;
 /// A lane is judged busy by what it sends within this time.
 const BUSY_SPAN_MS: u64 = 100;
+/// A lane's load is new for this long after it becomes busy, unless it was busy within [`STALL_MS`] before.
+const NEW_LOAD_MS: u64 = 2_000;
 
 #[derive(Default)]
 pub struct ManifestMode {
@@ -14,6 +16,7 @@ pub struct ManifestMode {
     /// When the current span began, and what this member's lane has sent in it.
     span: (u64, u64),
     busy_until_ms: u64,
+    new_until_ms: u64,
 }
 
 impl ManifestMode {
@@ -31,12 +34,20 @@ impl ManifestMode {
             Some(self.span).filter(|it| now_ms < it.0 + BUSY_SPAN_MS).unwrap_or((now_ms, 0));
         self.span = (began_ms, sent + bytes as u64);
         if self.span.1 >= busy_mbit.saturating_mul(BUSY_SPAN_MS * 1_000 / 8) {
+            if self.busy_until_ms == 0 || self.busy_until_ms + STALL_MS <= now_ms {
+                self.new_until_ms = now_ms + NEW_LOAD_MS;
+            }
             self.busy_until_ms = now_ms + LINGER_MS;
         }
     }
 
     pub fn is_lane_busy(&self, now_ms: u64) -> bool {
         now_ms < self.busy_until_ms
+    }
+
+    /// Whether the lane has only just become busy. No other member can bring that about.
+    pub fn is_load_new(&self, now_ms: u64) -> bool {
+        now_ms < self.new_until_ms
     }
 
     /// A quorum says that their lanes are busy. The log will show that load only half a second later, and
@@ -53,6 +64,16 @@ impl ManifestMode {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_load_is_new_for_two_seconds_and_again_only_after_a_long_pause() {
+        let mut mode = ManifestMode::default();
+        let is_new = [100, 2_099, 2_100, 9_000, 20_000].map(|now_ms| {
+            mode.on_sent(1 << 20, 8, now_ms);
+            mode.is_load_new(now_ms)
+        });
+        assert_eq!(is_new, [true, true, false, false, true]);
+    }
 
     #[test]
     fn it_ends_a_second_after_the_high_load_or_ten_into_a_stall() {
