@@ -122,7 +122,10 @@ fn report(payment: &Payment, name: &str, file: &Path, output: Output) -> Result 
     let mut json = json!({ "order": file.to_string_lossy(), "name": name });
     let (outcome, text) = match payment {
         Payment::Paid(paid) => {
-            let proof = save(paid, file).with_context(|| format!("{name:?} is paid"))?;
+            let proof = save(paid, file).with_context(|| format!("{name:?} is paid")).advise(
+                "run this again once that file can be written. If it is of an attempt that a \
+                 restart has dropped, move it aside",
+            )?;
             (json["id"], json["file"]) =
                 (json!(paid.transaction.id()), json!(proof.to_string_lossy()));
             json["position"] = paid.position.to_string().into();

@@ -36,6 +36,7 @@ pub struct Args {
 /// Runs the command.
 pub async fn run(args: Args, output: Output) -> Result {
     let client = user::connect(&args.committee, Options::default())?;
+    require_stand_in(&client)?;
     let files = user::list(args.paths, &["lkpc"])?;
     let windows = client.restart_windows().await.map_err(explain)?;
     let Some(window) = windows.iter().find(|it| it.is_open()) else {
@@ -75,6 +76,15 @@ pub async fn run(args: Args, output: Output) -> Result {
     )?;
     let context = format!("{} could not be presented, and may lose their positions", failed.len());
     failures.into_iter().next().map_or(Ok(()), |(_, failure)| Err(failure.context(context)))
+}
+
+/// Refuses a network that settles on Ethereum, as every step of a restart does.
+pub fn require_stand_in(client: &Client) -> Result {
+    if client.committee().file().ledger.contract().is_some() {
+        return Err(anyhow!("this network settles on Ethereum, where no restart is possible"))
+            .advise("see \"Limits\" in docs/operate/restart.md");
+    }
+    Ok(())
 }
 
 /// `held`, verified and with its transaction.

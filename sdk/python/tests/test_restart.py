@@ -12,7 +12,7 @@ from contextlib import AsyncExitStack
 import pytest
 from conftest import NETWORK, ROOT, run_dev
 
-from larkspur import Client, SafetyViolation, SenderKey
+from larkspur import Client, Confirmed, SafetyViolation, SenderKey
 
 KEY = SenderKey.generate()
 TIMEOUT_S = 120
@@ -156,7 +156,12 @@ async def restart(dev, client, stack):
     proof = await waiting
     assert proof.position == waited.position and proof.header != waited.certified.header
     assert await client.restart_windows() == []
-    outcome = await client.submit(KEY.sign(dev.committee, b"later"))
+    # The new members refuse until they have caught up.
+    while True:
+        outcome = await client.submit(KEY.sign(dev.committee, b"later"))
+        if isinstance(outcome, Confirmed):
+            break
+        await asyncio.sleep(0.2)
     await client.wait_settled(outcome.preconfirmation)
     for each in (client, await stack.enter_async_context(Client(dev.committee))):
         proofs = await each.settle([waited, presented])

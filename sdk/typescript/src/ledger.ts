@@ -450,7 +450,11 @@ export class Ledger {
     if (status?.stage !== "settled" || status.id !== held.id) return undefined;
     const { id, position, bytes } = status;
     const isAnother = decodeSettlementProof(bytes).header.digest !== held.certified.header.digest;
-    return isAnother ? { id, position, bytes } : undefined;
+    if (!isAnother) return undefined;
+    // Without a restart, the two headers prove a fork.
+    const isUnderWay = (await this.restartWindows(options)).length > 0;
+    const hasEnded = this.committees.newest.epoch > held.certified.header.epoch;
+    return isUnderWay || hasEnded ? { id, position, bytes } : undefined;
   }
 
   /** A false one may be at a height that the settled log never reaches. `proofs` gets those that are kept. */
@@ -463,14 +467,14 @@ export class Ledger {
     for (const each of held) {
       const { header } = each.certified;
       if (!round || !rulesOut(round, header)) continue;
-      const isPassed = each.position.compare(round.settledHead) < 0;
-      const kept = isPassed ? await this.#kept(each, options) : undefined;
-      if (kept) proofs.set(each, kept);
-      if (kept || (await this.#restarts.mayYetKeep(each, round, options))) continue;
-      const height = round.settledHeight < header.height ? round.settledHeight : header.height;
       // Evidence is made of the encoding, so only that may accuse anyone. It is verified without the
       // closing proofs, which may be what it conflicts with.
       const certified = verifyPreconfirmation(this.committees.nearest(header.epoch), each.bytes);
+      const isPassed = each.position.compare(round.settledHead) < 0;
+      const kept = isPassed ? await this.#kept(certified, options) : undefined;
+      if (kept) proofs.set(each, kept);
+      if (kept || (await this.#restarts.mayYetKeep(each, round, options))) continue;
+      const height = round.settledHeight < header.height ? round.settledHeight : header.height;
       await this.#refute(certified, await this.#settledHeader(height, options), options.signal);
     }
     await this.#restarts.look(round, options);

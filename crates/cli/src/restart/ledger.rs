@@ -2,10 +2,11 @@
 
 use std::{sync::Arc, time::Duration};
 
-use anyhow::{Context, anyhow};
+use anyhow::Context;
 use futures::{StreamExt, TryStreamExt, stream};
 use larkspur_api::v1::PostRequest;
 use larkspur_client::{Client, Code, Error, Inclusion, Key, Options};
+use larkspur_commands::present::require_stand_in;
 use larkspur_ledger::MAX_POST_BATCHES;
 use larkspur_proof::{Batch, Committee, Height, RoundHeader, TxId, codec::Codec};
 use tokio::time::{sleep, timeout};
@@ -34,10 +35,7 @@ impl Ledger {
 
     /// `url` replaces the one in the committee file.
     pub async fn new(client: Client, url: Option<String>) -> Result<Self> {
-        if client.committee().file().ledger.contract().is_some() {
-            return Err(anyhow!("this network settles on Ethereum, where no restart is possible"))
-                .advise("see \"Limits\" in docs/operate/restart.md");
-        }
+        require_stand_in(&client)?;
         client.refresh_committees().await.map_err(explain).advise(LEDGER_NEEDED)?;
         Ok(Self { client, url })
     }

@@ -116,9 +116,20 @@ fn read<T: Codec>(path: &Path, extension: &str) -> Result<T> {
 }
 
 /// A member's file is named after it by default, so that those of all operators can lie side by side.
-fn write(out: OutArgs, (name, extension): (&str, &str), value: &impl Codec) -> Result<PathBuf> {
+fn write(out: OutArgs, name: (&str, &str), value: &impl Codec) -> Result<PathBuf> {
+    write_unless(out, name, value, |_| false)
+}
+
+/// The same, but a file that is there stays if it is as good.
+fn write_unless<T: Codec>(
+    out: OutArgs,
+    (name, extension): (&str, &str),
+    value: &T,
+    is_as_good: impl Fn(T) -> bool,
+) -> Result<PathBuf> {
+    let is_as_good = |old: &[u8]| T::from_bytes(old.to_vec()).is_ok_and(&is_as_good);
     let stem = name.replace(|it: char| !it.is_alphanumeric(), "-");
-    out.write_once(&format!("{stem}.{extension}"), &value.to_bytes())
+    out.write_once(&format!("{stem}.{extension}"), &value.to_bytes(), is_as_good)
 }
 
 fn names(committee: &Committee, members: MemberSet) -> String {

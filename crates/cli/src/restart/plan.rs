@@ -20,6 +20,9 @@ use crate::{
     user::{OutArgs, explain},
 };
 
+/// A wait may find a window two rounds late (Z9), and must still have time to present.
+const MIN_ROUNDS: u128 = 6;
+
 /// Step 2, for anyone: write the plan, which names the next committee
 ///
 /// Every member of the next committee has new keys, from `larkspur setup member`. It gives up nothing.
@@ -70,7 +73,7 @@ pub async fn run(args: Args, output: Output) -> Result {
     let round_ms = ledger.client.ledger_status().await.map_err(explain)?.round_length.as_millis();
     let window_ms = u64::from(args.window) * 1_000;
     // A tenth fewer than fit, as rounds may close a little late.
-    let rounds = (u128::from(window_ms) * 9 / 10 / round_ms.max(1)).max(2);
+    let rounds = (u128::from(window_ms) * 9 / 10 / round_ms.max(1)).max(MIN_ROUNDS);
     let window = (window_ms, rounds.try_into().unwrap_or(u32::MAX));
     let contents = (serde_json::to_vec(&file)?.into(), survivors.encodings());
     let expiry_ms = now_ms() + u64::from(args.expires_in) * 1_000;

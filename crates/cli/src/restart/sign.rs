@@ -12,7 +12,7 @@ use serde_json::json;
 
 use super::{
     Own, PlanArg, closed_already, closing::Closing, invalid, names, plan::left_out, read, refused,
-    write,
+    write_unless,
 };
 use crate::{
     common::{Advise, Output, Result},
@@ -116,7 +116,11 @@ pub async fn run(args: Args, output: Output) -> Result {
     let name = &current.file().members[seat.me.index()].name;
     let shares =
         MemberShares::new(&closing.seal, (seat.me, &seat.keys.identity()), shares, args.lost);
-    let path = write(args.out, (name, "lkrs"), &shares)?;
+    // ML-DSA gives other shares each time.
+    let path = write_unless(args.out, (name, "lkrs"), &shares, |old| {
+        (old.member, old.has_lost) == (seat.me, args.lost)
+            && old.verify(&current, &closing.seal).is_ok()
+    })?;
     let text = format!("Signed and sealed. Send {} to every other operator.", path.display());
     output.print(&json!({ "file": path, "has_lost": args.lost }), text)
 }

@@ -80,11 +80,18 @@ impl OutArgs {
         Ok(path.clone())
     }
 
-    /// Writes to `--out`, or else to `default`, unless an earlier run has left these very bytes there.
-    pub fn write_once(self, default: &str, bytes: &[u8]) -> Result<PathBuf> {
+    /// Writes to `--out`, or else to `default`, unless an earlier run has left these very bytes there,
+    /// or others that are as good.
+    pub fn write_once(
+        self,
+        default: &str,
+        bytes: &[u8],
+        is_as_good: impl Fn(&[u8]) -> bool,
+    ) -> Result<PathBuf> {
         let (args, mib) = (self.or(default), (bytes.len() >> 20) as u64);
-        let is_there =
-            |path: &PathBuf| small_file::read_at_most(path, mib + 1).is_ok_and(|it| it == bytes);
+        let is_there = |path: &PathBuf| {
+            small_file::read_at_most(path, mib + 1).is_ok_and(|it| it == bytes || is_as_good(&it))
+        };
         match args.out.clone().filter(|path| path.is_file() && is_there(path)) {
             Some(path) => Ok(path),
             None => args.check().and_then(|()| args.write(None, "", bytes)),

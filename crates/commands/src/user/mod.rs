@@ -116,7 +116,12 @@ fn keep(contradiction: &Contradiction) -> anyhow::Result<String> {
         Contradiction::Refuted { evidence, .. } if evidence.lacks_opening().is_some() => {
             "`larkspur status --wait` on the pre-confirmation names the Byzantine members".into()
         }
-        Contradiction::Refuted { .. } | Contradiction::RivalClosings { .. } => {
+        Contradiction::Refuted { .. } => format!(
+            "`larkspur verify {}` names the Byzantine members. If the committee has been \
+             restarted, they may only have lost this confirmation: see docs/operate/restart.md",
+            names[0]
+        ),
+        Contradiction::RivalClosings { .. } => {
             format!("`larkspur verify {}` names the Byzantine members", names[0])
         }
         _ => format!("`larkspur evidence {}` looks for evidence", names[0]),

@@ -745,22 +745,26 @@ class Client:
         header = held.certified.header
         if not final or not final.rules_out(header):
             return None
+        # Evidence is made of the encoding, so only that may accuse anyone. It is verified without
+        # the closing proofs, which may be what it conflicts with.
+        held = Verifier(self.committees.nearest(header.epoch)).preconfirmation(held.encoded)
         kept = await self._kept(held) if held.position < final.settled_head else None
         if kept or await self._restarts.may_yet_keep(held, final):
             return kept
         rival = await self._settled_header(min(header.height, final.settled_height))
-        # Evidence is made of the encoding, so only that may accuse anyone. It is verified without
-        # the closing proofs, which may be what it conflicts with.
-        verifier = Verifier(self.committees.nearest(header.epoch))
-        await self._refute(verifier.preconfirmation(held.encoded), Claim(rival))
+        await self._refute(held, Claim(rival))
         return None
 
     async def _kept(self, held: Preconfirmation) -> SettlementProof | None:
         """Its proof, if a restart has kept its position under another header (Z8)."""
-        proof = await self._served_inclusion(held.position)
+        proof, epoch = await self._served_inclusion(held.position), held.certified.header.epoch
         if not isinstance(proof, SettlementProof) or proof.header == held.certified.header:
             return None
-        return proof if proof.id == held.id else None
+        if proof.id != held.id:
+            return None
+        # Without a restart, the two headers prove a fork.
+        is_explained = await self.restart_windows() or self.committees.closing(epoch)
+        return proof if is_explained else None
 
     async def _header_paths(self, heights: list[int]) -> tuple[FinalRound, list[Path]] | None:
         """A verified round, and paths that are not. None if the first height is not settled."""
