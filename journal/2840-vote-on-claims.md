@@ -33,7 +33,8 @@ When ten members froze at 600,000 a second on links of 1.7 Gbit/s, members fetch
 
 A Byzantine lane can name holders that never claim, and so delay every block. Distrusting such holders fails, as they can claim to some members and not to others. So those who step in volunteer to hold the lane (K6), which needs no blame.
 Volunteering for checks too gave 184 in place of 253 under that attack. We left it out, as it would keep needless checks going after any slow second.
-We did not measure the last row of the table without volunteers.
+With 16 members under that attack, and the rule on unchecked load, volunteers alone take 364/420 to 246/296.
+At first a leader could make members volunteer with blocks that it showed to few of them, so only blocks that a quorum has written count now.
 
 ## Checks under overload
 
