@@ -21,6 +21,7 @@ mod keys;
 mod known_issues;
 mod old_ledger;
 mod operators;
+mod owed;
 mod ports;
 mod reconcile;
 mod restart;
