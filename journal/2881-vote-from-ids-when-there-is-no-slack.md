@@ -42,3 +42,5 @@ A simulated transaction stands for several, so by default the simulator's member
 
 - **One seed in four still misses with the slow link.** In the one such run that we traced, the member had joined, and then spent 1.5 s fetching the bundles of the blocks in flight.
 - None of this has been timed on real machines.
+- **Distant members of a large committee catch up slowly**, which is a known issue. A model in which each idle connection takes eight round trips for its first batch gives 8 batches a second, as machines did. We first guessed that requests
+  timed out, but waiting for ten round trips changed nothing in that model. The window grows by only two batches in each such wait, and a peer that has never been asked always looks cheapest.

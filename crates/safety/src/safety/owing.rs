@@ -21,8 +21,7 @@ impl Safety {
         self.has_hurried = true;
     }
 
-    /// Whether it does so. A member that is known to have lost its disk does not, so that it has every
-    /// payload again by the time it may sign.
+    /// Whether it does so. It stops once it knows that it has lost its disk, or has an old one.
     pub fn is_hurrying(&self) -> bool {
         self.has_hurried && !self.is_start_complete() && !self.signer.is_recovering()
     }

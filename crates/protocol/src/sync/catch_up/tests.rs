@@ -295,3 +295,43 @@ fn peers_are_still_asked_while_the_ledger_is() {
     assert_eq!(asked.iter().filter(|&&holder| holder == Holder::Ledger).count(), 1);
     assert_eq!(asked.last(), Some(&Holder::Peer(peer)));
 }
+
+/// 99 peers are 250 ms away. A connection that has been idle for a second starts slowly, and takes eight
+/// round trips for its first batch of 2.5 MB. Such a committee makes 15 batches a second.
+#[test]
+#[should_panic(expected = "it hardly gains on the committee")]
+fn known_issue_a_distant_member_of_a_large_committee_catches_up_slowly() {
+    const TRIP_MS: u64 = 250;
+    let (mut catch_up, mut log) = (CatchUp::default(), Fixture::new(4).log());
+    let (mut batches, mut authenticator) = (Vec::new(), authenticator());
+    let sources = Sources { max_faulty: 33, round_trip_ms: TRIP_MS, ..all_working((1 << 100) - 2) };
+    let (mut answers, mut busy_until_ms) = (Vec::new(), BTreeMap::new());
+    let mut next = Height(1);
+    for now_ms in (0..10_000).step_by(10) {
+        for (_, from, height) in answers.extract_if(.., |it: &mut (u64, _, Height)| it.0 <= now_ms)
+        {
+            batches
+                .extend((batches.len() as u64..height.0).map(|ms| log.append(ms + 1, Vec::new())));
+            if catch_up.wants(height) {
+                let batch = batches[height.0 as usize - 1].clone();
+                catch_up.arrive(from, authenticator.held_batch(batch.into()).unwrap(), now_ms);
+            }
+        }
+        while catch_up.take(next).is_some() {
+            next = next.next();
+        }
+        let clock = Clock::new(Now { steady_ms: now_ms, unix_ms: 0 });
+        let plan = catch_up.plan(&clock, (next, Height(9_999)), sources, |it| it.iter().next());
+        for (holder, first, count) in plan {
+            let Holder::Peer(peer) = holder else { continue };
+            let warm = busy_until_ms.get(&peer).copied().filter(|&ms| now_ms < ms + 1_000);
+            let mut at_ms = warm.map_or(now_ms + 8 * TRIP_MS, |ms: u64| ms.max(now_ms + TRIP_MS));
+            for nth in 0..count.into() {
+                at_ms += 100;
+                answers.push((at_ms, holder, first.plus(nth)));
+            }
+            busy_until_ms.insert(peer, at_ms);
+        }
+    }
+    assert!(next > Height(10 * 2 * 15), "it hardly gains on the committee: {next} batches in 10 s");
+}
