@@ -130,8 +130,7 @@ impl PooledLane {
     /// What the lane has in flight (L6). A bundle that came before `since_ms` and is still not
     /// available may never be, so it would only keep the window from narrowing.
     pub fn cost_in_flight(&self, since_ms: u64) -> u64 {
-        // Bundles come in the order of their cursors.
-        let old = self.acknowledged.iter().take_while(|held| held.arrived_ms < since_ms);
+        let old = self.acknowledged.iter().filter(|held| held.arrived_ms < since_ms);
         let stale = old.map(|it| it.bundle.name()).filter(|it| !self.availability.is_available(it));
         cost(self.acknowledged.load()) - stale.map(|name| cost(name.load)).sum::<u64>()
     }
