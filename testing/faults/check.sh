@@ -43,9 +43,14 @@ python=${SDK_PYTHON:-$here/../../sdk/python/.venv/bin/python}
 customers="--members 4 --seconds 270 --rate 1000 --recorders 1 --flood 1 --round-seconds 1 --sdk-python $python"
 together="--members 4 --spares 1 --seconds 480 --rate 500 --payload-bytes 8000 --recorders 1 --flood 1 --till
           --prune-by-archive --retention-seconds 15 --lifetime-ms 10000 --init=--max-lifetime-ms=12000
+          --set tuning.bare_parts_from_mbit=10
           --fault-seconds 4 --gap-seconds 1 --away-seconds 45 --episodes
           together,together,rot,lose_the_ledgers_host,together,replace_all_without_archive,together,together"
 anvil=$(echo "$here"/../../contracts/node_modules/@foundry-rs/anvil-*/bin/anvil)
+copies="--members 7 --spares 1 --seconds 420 --rate 300 --payload-bytes 3000 --recorders 1 --flood 1 --prune-by-archive
+        --init=--copies=4 --set tuning.bare_parts_from_mbit=1 --retention-seconds 1 --lifetime-ms 8000
+        --init=--max-lifetime-ms=12000 --fault-seconds 4 --gap-seconds 1 --round-seconds 3 --episodes
+        copies_lose_disks_in_turn,copies_power_members,copies_replace,copies_flap,copies_switch,chaos,copies_switch"
 declare -A runs=(
   # Disks that acknowledge syncs and do nothing. The check must find that confirmations were lost.
   [control]="$single control_lying_disks"
@@ -101,6 +106,9 @@ declare -A runs=(
             epoch_replace,epoch_rotate,epoch_replace_by_a_newcomer,epoch_add,epoch_rotate_all,epoch_remove
             --falsify changes_of_committee"
 
+  [keys]="$archived --spares 1 --seconds 270 --round-seconds 1 --till --episodes
+          ledger_replace_key,follower_wipe,ledger_restore_from_nothing,epoch_replace_by_a_newcomer"
+
   # Members and the ledger prune by the follower's archive. `ethereum` needs contracts/install.sh.
   [archive]="$archived --seconds 270 --round-seconds 1 --falsify an_archive --episodes
              archive_down,ledger_restore_from_nothing,archive_loses_chunks,archive_power_all,away,ledger_restore_from_a_backup,archive_feeds_a_wiped_member,chaos,power_ledger,ledger_restore_from_nothing,rollback,archive_power_all"
@@ -122,6 +130,10 @@ declare -A runs=(
   [together-on-ethereum]="$together --round-seconds 3 --anvil ${ANVIL:-$anvil} --watcher-archives"
   [together-named-follower]="$together --round-seconds 3 --anvil ${ANVIL:-$anvil} --name-follower --episodes
                              lose_the_archivers_disk,replace_all_without_follower,together,rot,together,together"
+
+  # Fewer copies than a quorum, while members have the only ones.
+  [copies]="$copies"
+  [copies-on-ethereum]="$copies --anvil ${ANVIL:-$anvil}"
 
   # Byzantine members. `attacks` plays each of larkspur-byzantine's, as far as its time goes.
   [attacks]="--members 4 --seconds 600 $byzantine --fault-seconds 6 --attacks all --episodes attack"

@@ -58,7 +58,7 @@ class Cluster:
         self.archive = Archive(self, disk("archive", images)) if args.archive or args.prune_by_archive else None
         self.archiver = self.ledger if args.watcher_archives else self.follower
         self.nodes = [*self.hosts, self.follower, self.ledger]
-        self.attackers = self.members[self.n - self.f :] if args.attacks else []
+        self.attackers = self.members[self.n - (args.attackers or self.f) :] if args.attacks else []
         # This thread stays in the clients' namespace, so the threads that it starts from here on are there too.
         _, self.clients_tun = enter_new_namespace(len(self.nodes))
         self.pool, self.spawner = ThreadPoolExecutor(2 * self.n + 8), ThreadPoolExecutor(1)

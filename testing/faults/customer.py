@@ -24,6 +24,7 @@ from larkspur import (
     Paid,
     Refusal,
     SenderKey,
+    UpperBound,
     Verifier,
     Wallet,
 )
@@ -76,7 +77,8 @@ async def pay(client: Client, directory: Path) -> None:
             attempt = (outcome.transaction.expiry_ms - deadline_ms) // LIFETIME_MS
             (new := directory / f"{os.getpid()}.tmp").write_bytes(outcome.transaction.encoded)
             new.replace(directory / f"{number}.{attempt}.lktx")
-            report(type(sale.proof).__name__, payload, sale.position)
+            is_bound = isinstance(sale.position, UpperBound)
+            report("bound" if is_bound else "paid", payload, sale.position)
         elif isinstance(outcome, Lapsed):
             report("lapsed", payload)
 

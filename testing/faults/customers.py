@@ -1,7 +1,8 @@
-"""Runs users of the Python SDK beside the recorders (--sdk-python), and judges what they were told.
+"""Runs users of the SDKs beside the recorders (--sdk-python), and judges what they were told.
 
-Two payers pay the same orders, and are killed every few seconds. A trader uses ordered streams, and
-a reader follows them all at the follower. The settled log is read with `larkspur follow`.
+Payers in Python, in TypeScript and on the command line pay the same orders, and are killed every
+few seconds. A trader uses ordered streams, a reader follows them all at the follower, and a clerk
+reconciles them. The settled log is read with `larkspur follow`.
 """
 
 # The rest of the player has no annotations.
@@ -17,16 +18,13 @@ from pathlib import Path
 from random import Random
 from typing import Any, NamedTuple
 
+from clerk import Clerk, Verdict
 from cluster import Cluster
 from system import DIES_WITH_US, http
 from upgrade import DONE, CommandLine
 
-PAYERS = ["payer-0", "payer-1"]
+PAYERS = ["payer-0", "payer-1", "typescript"]
 RECEIPTS = 20
-# The proofs of a payment that name its exact position. A `ForcedProof` names its latest.
-EXACT = ("Preconfirmation", "SettlementProof")
-# A check's name, and what it found wrong.
-Verdict = tuple[str, list[str]]
 
 
 class Line(NamedTuple):
@@ -54,7 +52,7 @@ def judge(told: list[Line], settled: list[Line]) -> Iterator[Verdict]:
         problem = [f"{line} settled at {found}"]
         if line.what == "lapsed":
             yield "wallet_lapsed", problem * bool(found)
-        elif line.what == "ForcedProof":
+        elif line.what == "bound":
             yield "wallet_paid", problem * (not found or place(found[0]) > place(line.position))
         elif line.what != "read":
             name = "sdk_stream" if line.what == "traded" else "wallet_paid"
@@ -71,7 +69,7 @@ def falsify(told: list[Line], settled: list[Line]) -> Iterator[Verdict]:
     def failures(name: str, told: list[Line], settled: list[Line]) -> int:
         return sum(bool(problems) for it, problems in judge(told, settled) if it == name)
 
-    paid = next(it for it in told if it.what in EXACT)
+    paid = next(it for it in told if it.what == "paid")
     trade = next(it for it in settled if it.payload.startswith("trade"))
     for name, false_told, false_settled in [
         ("wallet_once", told, [*settled, paid]),
@@ -93,7 +91,8 @@ class Customers:
         self.larkspur = CommandLine(cluster, cluster.args.larkspur, self.directory)
         self.verdicts: list[Verdict] = []
         # Of each settled position.
-        self.heights: dict[str, int] = {}
+        self.entries: dict[str, dict[str, Any]] = {}
+        self.clerk = Clerk(cluster, self.directory)
         self.processes = {it: self._start(it) for it in [*PAYERS, "trader", "reader"]}
         self.is_over = threading.Event()
         self.crashes = threading.Thread(target=self._crash_payers, daemon=True)
@@ -102,6 +101,8 @@ class Customers:
     def _start(self, name: str) -> Any:
         c = self.cluster
         program = [c.args.sdk_python, Path(__file__).with_name("customer.py"), name.split("-")[0]]
+        if name == "typescript":
+            program = ["node", Path(__file__).with_name("payer.mjs")]
         command = [*DIES_WITH_US, *program, c.committee, self.paid, c.follower.url]
         with (
             open(f"{c.out}/{name}.told", "ab") as told,
@@ -123,6 +124,7 @@ class Customers:
     def stop_sending(self) -> None:
         self.is_over.set()
         self.crashes.join()
+        self.clerk.stop()
         for name in [*PAYERS, "trader"]:
             self._kill(name)
 
@@ -134,6 +136,7 @@ class Customers:
         told = [Line(**json.loads(it)) for file in files for it in file.read_text().splitlines()]
         # So that a report shows how often a wallet got as far as a second attempt.
         self.verdicts += [("wallet_second_attempts", []) for _ in self.paid.glob("*.[1-9].lktx")]
+        self.verdicts += self.clerk.check(list(self.entries.values()))
         receipts = self._check_receipts(settled)
         return [*self.verdicts, *judge(told, settled), *falsify(told, settled), *receipts]
 
@@ -149,7 +152,7 @@ class Customers:
                     return
                 payload = base64.b64decode(entry.get("payload_base64", ""))
                 if payload.startswith((b"order ", b"trade ")):
-                    self.heights[entry["position"]] = int(entry["height"])
+                    self.entries[entry["position"]] = entry
                     yield Line("settled", payload.decode(), entry["position"])
         raise AssertionError("the settled log did not reach the last transaction")
 
@@ -165,7 +168,7 @@ class Customers:
         assert answer.get("error", "").startswith("pruned"), f"{command}: {status} {answer}"
         signed = transaction.read_bytes()
         position = next(it.position for it in settled if it.payload.encode() in signed)
-        is_pruned = self.heights[position] < c.oldest_height(c.ledger)
+        is_pruned = int(self.entries[position]["height"]) < c.oldest_height(c.ledger)
         proof = file.with_name("settlement.json")
         proof.write_text(http(f"{c.ledger.url}/v1/positions/{position}", timeout=10)[1])
         closing = [f"--closing-proofs={c.out}/epochs.lkcp"] if c.args.spares else []

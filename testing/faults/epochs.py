@@ -9,7 +9,7 @@ They need a spare (--spares). A member that leaves becomes the next spare.
 import json
 import subprocess
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from concurrent.futures import Future
 from pathlib import Path
 from typing import Any
@@ -20,6 +20,7 @@ from upgrade import UpgradeEpisodes
 
 # Submits the signed plan, and returns at a random moment near the close.
 Submit = Callable[[], Future[None]]
+Fault = Callable[[Submit], None]
 # A close takes about this long, from when a member has the plan.
 CLOSE_SECONDS = 0.3
 PATIENCE_SECONDS = 60
@@ -30,15 +31,15 @@ class EpochEpisodes(UpgradeEpisodes):
     # It does while the archive is down.
     leaver_may_wait = False
     # Each is played once before any is played again.
-    faults_to_come: tuple[Callable[[Submit], None], ...] = ()
+    faults_to_come: tuple[Fault, ...] = ()
 
     def epoch_replace(self) -> None:
         self._replace(*self._some(1))
 
-    def _replace(self, leaver: Node) -> None:
+    def _replace(self, leaver: Node, faults: Sequence[Fault] = ()) -> None:
         c, joiner = self.c, self.c.spares[0]
         seated = [joiner if it is leaver else it for it in c.members]
-        self._change(seated, f"--replace={leaver.name}={joiner.entry}")
+        self._change(seated, f"--replace={leaver.name}={joiner.entry}", faults=faults)
 
     def epoch_replace_by_a_newcomer(self) -> None:
         self._renew_spare()
@@ -100,7 +101,8 @@ class EpochEpisodes(UpgradeEpisodes):
         )
         return dict(json.loads(done.stdout.splitlines()[-1]))
 
-    def _change(self, seated: list[Node], *flags: str) -> None:
+    def _change(self, seated: list[Node], *flags: str, faults: Sequence[Fault] = ()) -> None:
+        """With `faults`, only one of those comes near the close."""
         c, plan = self.c, f"{self.c.work}/plan-{self.epoch}"
         self._expect_roles("before the change")
         self._run("plan", f"--out={plan}", *flags)
@@ -119,17 +121,7 @@ class EpochEpisodes(UpgradeEpisodes):
             self.detail += f", {delay * 1000:.0f} ms after the plan"
             return closed
 
-        faults = [
-            self._no_fault,
-            self._kill,
-            self._power_all,
-            self._sleeper,
-            self._no_ledger,
-            self._wipe,
-            self._old_disk,
-        ]
-        fault, *rest = self.faults_to_come or self.random.sample(faults, len(faults))
-        self.faults_to_come = tuple(rest)
+        fault = self.random.choice(faults) if faults else self._next_fault()
         self.detail += (
             f"epoch {self.epoch + 1} has {[it.id for it in seated]}, {fault.__name__[1:]}"
         )
@@ -174,6 +166,16 @@ class EpochEpisodes(UpgradeEpisodes):
                 time.sleep(0.05)
 
     # The faults. Each returns once the epoch has closed.
+
+    def _faults_but_the_ledgers(self) -> list[Fault]:
+        """For a plan that `submit` takes only while the ledger answers."""
+        return [self._no_fault, self._kill, self._sleeper, self._wipe, self._old_disk]
+
+    def _next_fault(self) -> Fault:
+        faults = [*self._faults_but_the_ledgers(), self._power_all, self._no_ledger]
+        fault, *rest = self.faults_to_come or self.random.sample(faults, len(faults))
+        self.faults_to_come = tuple(rest)
+        return fault
 
     def _no_fault(self, submit: Submit) -> None:
         submit().result()

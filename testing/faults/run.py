@@ -53,6 +53,7 @@ def parse_arguments():
     flag("--away-seconds", type=float, default=45, help="of the faults that must outlast the retention")
     flag("--gap-seconds", type=float, default=3, help="of calm, once all members are ready again")
     flag("--attacks", type=names, help="makes the last f members Byzantine, for the episodes `attack...`; or `all`")
+    flag("--attackers", type=int, help="with --attacks: makes only so many Byzantine, for the episodes `copies_...`")
     flag("--ledger-disks", choices=["first", "second", "all"], default="all", help="those that are old or empty")
 
     flag("--rate", type=int, default=10_000, help="of all recorders together")

@@ -15,8 +15,8 @@ import time
 from dataclasses import dataclass
 from pathlib import Path
 
+from clerk import Verdict
 from cluster import Cluster
-from customers import Verdict
 from node import Node
 from system import http
 

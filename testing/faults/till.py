@@ -1,7 +1,8 @@
 """A shop that pays through the command line, and has only the first committee file (--till).
 
 No server may deny a payment that has settled, or call a confirmed one dead. At the end, a new
-client must be able to prove every one.
+client must be able to prove every one. A client of the stand-in that pins the newest committee file
+must too, once it has re-anchored them.
 """
 
 # The rest of the player has no annotations.
@@ -15,8 +16,8 @@ from dataclasses import dataclass
 from pathlib import Path
 from random import Random
 
+from clerk import Verdict
 from cluster import Cluster
-from customers import Verdict
 from system import http
 from upgrade import DEAD, DONE, CommandLine
 
@@ -26,6 +27,7 @@ STALE_SECONDS = 3
 # Half of the questions are about this many of the newest payments, which nodes are about to prune.
 RECENT_PAYMENTS = 80
 PROVING_SECONDS = 120
+VERIFIED_PROOFS = 50
 
 
 @dataclass
@@ -45,7 +47,7 @@ class Till:
         self.payments: list[Payment] = []
         self.verdicts: list[Verdict] = []
         self.is_over = threading.Event()
-        steps = [self._pay, self._look_up, self._ask_fate]
+        steps = [self._pay, self._look_up, self._ask_fate, self._settle]
         self.loops = [cluster.pool.submit(self._repeat, it) for it in steps]
 
     def _repeat(self, step: Callable[[], None]) -> None:
@@ -84,6 +86,25 @@ class Till:
             status, answer = self.larkspur("fate", *flags, str(payment.file))
             self.verdicts.append(("till_not_dead", [f"{payment.id}: {answer}"] * (status == DEAD)))
 
+    def _settle(self) -> None:
+        """So that some proofs are under each of the ledger's keys."""
+        for payment in self._some(1):
+            self.larkspur("settle", str(payment.file))
+            time.sleep(1)
+
+    def _reanchor(self) -> list[Verdict]:
+        newest, anchored = f"{self.directory}.json", Path(f"{self.directory}-anchored")
+        self.larkspur.must("epoch", "fetch", f"--committee-out={newest}", "--out=all.lkcp")
+        proofs = sorted(it.name for it in self.directory.glob("*.lksp"))
+        _, said = self.larkspur("reanchor", *proofs, f"--out={anchored}", f"--committee={newest}")
+        verdicts = [("till_reanchored", [str(said)] * (said.get("reanchored") != len(proofs)))]
+        for file in self.random.sample(proofs, min(len(proofs), VERIFIED_PROOFS)):
+            _, old = self.larkspur("verify", file, "--closing-proofs=all.lkcp")
+            _, new = self.larkspur("verify", f"{anchored}/{file}", f"--committee={newest}")
+            is_same = "position" in old and old["position"] == new.get("position")
+            verdicts.append(("till_reanchored", [f"{old} became {new}"] * (not is_same)))
+        return verdicts
+
     def check(self) -> list[Verdict]:
         self.is_over.set()
         for loop in self.loops:
@@ -95,4 +116,5 @@ class Till:
         unproved = [it for it in self.payments if not it.file.with_suffix(".lksp").exists()]
         problem = f"{len(unproved)} of {len(self.payments)} have no proof: {said}"
         proved: list[Verdict] = [("till_proved", [])] * (len(self.payments) - len(unproved))
+        proved += [] if self.cluster.args.anvil else self._reanchor()
         return [*self.verdicts, *proved, ("till_proved", [problem] * bool(unproved))]

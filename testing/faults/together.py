@@ -7,8 +7,8 @@ import time
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext, suppress
 
+from copies import CopiesEpisodes
 from disk import Disk, flip_bit
-from ethereum import EthereumEpisodes
 from system import http
 
 Outage = Callable[[], AbstractContextManager[None]]
@@ -27,17 +27,19 @@ EVENTS = [
     "rot",
     "power_all",
     "silence",
+    "fall_behind",
 ]
 
 
-class CombinedEpisodes(EthereumEpisodes):
+class CombinedEpisodes(CopiesEpisodes):
     # Each is played once before any is played again.
     events_to_come: tuple[str, ...] = ()
 
     def together(self) -> None:
         """Two changes or faults in a row, often while the archive or the follower is down."""
         if len(self.events_to_come) < 2:
-            self.events_to_come += tuple(self.random.sample(EVENTS, len(EVENTS)))
+            drawn = EVENTS + ["ledger_replace_key"] * (not self.args.anvil)
+            self.events_to_come += tuple(self.random.sample(drawn, len(drawn)))
         events, self.events_to_come = self.events_to_come[:2], self.events_to_come[2:]
         outages: dict[str, Outage] = {
             "nothing": nullcontext,
@@ -76,6 +78,17 @@ class CombinedEpisodes(EthereumEpisodes):
                     flip_bit(path, self.random.randrange(max(length, 1)))
         c.play("damage_disk", nodes, down=True)
         self._wait(2)
+
+    def fall_behind(self) -> None:
+        """f members catch up from bare parts (R21), and f others then lose their disks."""
+        c, slow = self.c, self._some()
+        c.play("narrow_link", slow, fault="network")
+        c.limit_downlinks(slow, max(self.args.rate * self.args.payload_bytes * 8 // 3_000_000, 1))
+        self._wait(2)
+        c.limit_downlinks(slow, 0)
+        c.heal()
+        if not c.wait_ready(c.members, CATCH_UP_SECONDS):
+            c.wipe(self._some(among=self._others(slow)))
 
     def lose_the_ledgers_host(self) -> None:
         """The node that the committee file names loses all its disks."""

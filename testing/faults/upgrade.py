@@ -35,11 +35,15 @@ class CommandLine:
 
     def __call__(self, *words: str) -> tuple[int, dict[str, Any]]:
         """Returns the exit code, and the last object that it printed."""
+        status, printed = self.run(*words)
+        return status, printed[-1] if printed else {}
+
+    def run(self, *words: str) -> tuple[int, list[dict[str, Any]]]:
         settings = [f"LARKSPUR_COMMITTEE={self.cluster.committee}", *self.cluster.client_settings()]
         command = ["env", *settings, "timeout", "60", self.binary, "--json", *words]
         done = subprocess.run(command, cwd=self.directory, capture_output=True, text=True)
         printed = [it for it in (done.stderr + done.stdout).splitlines() if it.startswith("{")]
-        return done.returncode, json.loads(printed[-1]) if printed else {}
+        return done.returncode, [json.loads(it) for it in printed]
 
     def must(self, *words: str, code: int = DONE) -> dict[str, Any]:
         status, answer = self(*words)

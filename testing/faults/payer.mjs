@@ -1,0 +1,54 @@
+// The payer of customer.py in TypeScript. It makes the same orders, and runs until it is killed.
+//
+// usage: payer.mjs COMMITTEE
+
+import { readFileSync, writeSync } from "node:fs";
+import { setTimeout as sleep } from "node:timers/promises";
+
+import {
+  Client,
+  Committee,
+  Order,
+  Sender,
+  UpperBound,
+  Wallet,
+} from "../../sdk/typescript/dist/index.js";
+
+const [LIFETIME_MS, ORDERS_A_SECOND, CALLS_A_SECOND] = [5000, 5, 5];
+
+const committee = Committee.parse(readFileSync(process.argv[2]));
+const sender = new Sender(new Uint8Array(32).fill(7));
+const wallet = new Wallet(new Client(committee), sender);
+
+function report(what, payload, position = "") {
+  writeSync(1, `${JSON.stringify({ what, payload, position: String(position) })}\n`);
+}
+
+async function call(number) {
+  const name = `order ${number}`;
+  const deadlineMs = (number * 1000) / ORDERS_A_SECOND + LIFETIME_MS;
+  const order = new Order({
+    network: committee.network,
+    sender: sender.publicKey,
+    name,
+    deadlineMs,
+    payload: name,
+    tries: number % 10 === 0 ? 1 : 4,
+    stepMs: LIFETIME_MS,
+    ledgerOnly: number % 10 === 1,
+  });
+  const isNeglected = number % 5 === 0 && Date.now() < deadlineMs - 100;
+  const choice = isNeglected ? 0 : Math.random();
+  const payment = await wallet[choice < 0.2 ? "outcome" : choice < 0.3 ? "force" : "pay"](order);
+  if (payment.status === "paid") {
+    report(payment.position instanceof UpperBound ? "bound" : "paid", name, payment.position);
+  } else if (payment.status === "lapsed") {
+    report("lapsed", name);
+  }
+}
+
+for (;;) {
+  const placedMs = Date.now() - Math.random() * (Math.random() < 0.5 ? 300 : 30_000);
+  void call(Math.floor((placedMs * ORDERS_A_SECOND) / 1000));
+  await sleep(1000 / CALLS_A_SECOND);
+}
