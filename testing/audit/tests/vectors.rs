@@ -50,11 +50,13 @@ fn follows_epochs_as_their_vectors_say() -> Result<()> {
 }
 
 #[test]
-fn follows_the_ledgers_keys_as_their_vectors_say() -> Result<()> {
+fn follows_keys_and_schemes_as_their_vectors_say() -> Result<()> {
     follow(
         include_str!("../../../docs/spec/key-vectors.json"),
         &[
             "closing_proofs",
+            "preconfirmations",
+            "batches",
             "final_rounds",
             "inboxes",
             "forced_receipts",

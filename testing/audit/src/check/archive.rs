@@ -52,8 +52,16 @@ impl Checker<'_> {
 
     fn check_chunk(&mut self, number: u64, headers: &[u8], bodies: &[u8]) -> Result<()> {
         let heights = number * CHUNK_HEIGHTS + 1..;
-        for (height, (certified, body)) in heights.zip(archive::chunk(headers, bodies)?) {
-            self.certificates.add(certified.bytes, self.committee, &mut self.report);
+        let chunk = archive::chunk(headers, bodies)?;
+        for (height, (certified, body)) in heights.zip(&chunk) {
+            if let (Some((voucher, _)), 0) = (&certified.voucher, certified.seal.signers) {
+                // X17: its certificate is that of a later header of the chunk.
+                certified.sealed(self.committee)?;
+                let mut direct = chunk.iter().filter(|(it, _)| it.voucher.is_none());
+                ensure!(direct.any(|(it, _)| it.header.digest == voucher.digest), "no certificate");
+            } else {
+                self.certificates.add(certified.bytes, self.committee, &mut self.report);
+            }
             let settled = self.log.batch(height).map(|it| (it.header.digest, it.data));
             let archived = (certified.header.digest, sha256(&[body]));
             ensure!(settled == Some(archived), "height {height} is not what settled");

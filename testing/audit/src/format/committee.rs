@@ -5,10 +5,12 @@ use blst::{BLST_ERROR, MultiPoint, min_sig};
 use serde::Deserialize;
 
 use super::{
-    Digest, Header, decode, hash,
-    keys::{LedgerKey, Scheme, Succession},
+    Digest, Header, Input, decode, hash,
+    keys::{LedgerKey, ML_DSA_SIGNATURE_BYTES, Scheme, Succession, ml_dsa},
+    tagged,
 };
 
+const MAX_ML_DSA_MEMBERS: usize = 50;
 const SIG: &[u8] = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 const POP: &[u8] = b"BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 
@@ -113,16 +115,26 @@ pub struct Member {
     identity_key: [u8; 32],
     #[serde(with = "hex")]
     pub certifying_key: Vec<u8>,
-    #[serde(with = "hex")]
+    #[serde(default, with = "hex")]
     possession: Vec<u8>,
     pub url: String,
 }
 
-/// Who are said to have signed, and the sum of their signatures.
+/// Who are said to have signed, and the sum of their signatures, or with ML-DSA each in turn.
 #[derive(Clone, Copy)]
 pub struct Seal<'a> {
     pub signers: u128,
     pub signature: &'a [u8],
+    pub is_ml_dsa: bool,
+}
+
+impl<'a> Seal<'a> {
+    pub(super) fn read(input: &mut Input<'a>, is_ml_dsa: bool) -> Result<Self> {
+        let signers = u128::from_be_bytes(input.array()?);
+        let count = signers.count_ones() as usize;
+        let length = if is_ml_dsa { count * ML_DSA_SIGNATURE_BYTES } else { 48 };
+        Ok(Self { signers, signature: input.take(length)?, is_ml_dsa })
+    }
 }
 
 impl Committee {
@@ -130,13 +142,21 @@ impl Committee {
         ensure!(text.trim_ascii_start().starts_with('{'), "it is not a JSON object");
         let mut committee: Self = serde_json::from_str(text)?;
         ensure!((4..=100).contains(&committee.members.len()), "not 4 to 100 members");
+        committee.read_ledger_key()?;
+        if committee.certifies_with_ml_dsa() {
+            ensure!(committee.members.len() <= MAX_ML_DSA_MEMBERS, "too many members for ML-DSA");
+            return Ok(committee);
+        }
         for Member { certifying_key, possession, .. } in &committee.members {
             let key = min_sig::PublicKey::key_validate(certifying_key).ok().context("bad key")?;
             bls(&key, POP, certifying_key, &point(possession)?)?;
             committee.keys.push(key);
         }
-        committee.read_ledger_key()?;
         Ok(committee)
+    }
+
+    pub(super) fn certifies_with_ml_dsa(&self) -> bool {
+        self.schemes().certifying == Scheme::MlDsa
     }
 
     fn read_ledger_key(&mut self) -> Result<()> {
@@ -203,9 +223,14 @@ impl Committee {
         (self.members.len() - 1) / 3
     }
 
-    /// Whether each seal is a quorum's signature over `message`. All share one pairing, each under
+    /// Whether each seal is a quorum's signature over `message`. With BLS all share one pairing, each under
     /// a random weight of 64 bits, so that the errors of two cannot cancel.
     pub fn all_signed(&self, message: &[u8], seals: &[Seal]) -> Result<()> {
+        let is_ml_dsa = self.certifies_with_ml_dsa();
+        ensure!(seals.iter().all(|seal| seal.is_ml_dsa == is_ml_dsa), "another scheme");
+        if is_ml_dsa {
+            return seals.iter().try_for_each(|seal| self.each_signed(message, seal));
+        }
         let keys = seals.iter().map(|seal| self.quorum_key(seal.signers));
         let keys = keys.collect::<Result<Vec<_>>>()?;
         let points = seals.iter().map(|seal| point(seal.signature)).collect::<Result<Vec<_>>>()?;
@@ -214,12 +239,24 @@ impl Committee {
         bls(&key, SIG, message, &points.mult(weights.as_flattened(), 64).to_signature())
     }
 
-    fn quorum_key(&self, signers: u128) -> Result<min_sig::PublicKey> {
+    /// H9.
+    fn each_signed(&self, message: &[u8], seal: &Seal) -> Result<()> {
+        let message = tagged("larkspur/share/v1", message);
+        let mut shares =
+            self.quorum(seal.signers)?.zip(seal.signature.chunks(ML_DSA_SIGNATURE_BYTES));
+        shares.try_for_each(|(m, share)| ml_dsa(&self.members[m].certifying_key, &message, share))
+    }
+
+    /// The signers' numbers, if they are a quorum.
+    fn quorum(&self, signers: u128) -> Result<impl Iterator<Item = usize>> {
         let n = self.members.len();
         ensure!(signers.count_ones() as usize > (n + self.f()) / 2, "too few signers");
         ensure!(signers >> n == 0, "a signer beyond the last member");
-        let keys: Vec<_> =
-            (0..n).filter(|m| signers >> m & 1 == 1).map(|m| &self.keys[m]).collect();
+        Ok((0..n).filter(move |m| signers >> m & 1 == 1))
+    }
+
+    fn quorum_key(&self, signers: u128) -> Result<min_sig::PublicKey> {
+        let keys = Vec::from_iter(self.quorum(signers)?.map(|m| &self.keys[m]));
         Ok(min_sig::AggregatePublicKey::aggregate(&keys, false)
             .ok()
             .context("bad key")?

@@ -18,15 +18,17 @@ impl Committee {
             ensure!(header.closes() && certified.voucher.is_none(), "not a closing header's own");
             // This also refuses a rival of a known closing header, which cannot lead to that.
             certified.verify(&self)?;
-            ensure!(checkpoint.len() <= 128 << 10, "a checkpoint of over 128 KiB");
+            header.check_checkpoint_size(checkpoint)?;
             ensure!(hash("larkspur/checkpoint/v1", checkpoint) == header.checkpoint, "checkpoint");
             if header.epoch < self.epoch {
                 continue;
             }
             let (front, length) = checkpoint.split_last_chunk().context("no length")?;
             let length = u32::from_be_bytes(*length) as usize;
-            ensure!(length <= front.len().min(96_000), "the file is too long");
+            ensure!(length <= front.len(), "the file is cut short");
             let mut next = Self::from_json(str::from_utf8(&front[front.len() - length..])?)?;
+            let most = if next.certifies_with_ml_dsa() { 294_000 } else { 96_000 };
+            ensure!(length <= most, "the file is too long");
             self.check_successor(&next)?;
             ensure!(next.fingerprint() == Some(header.next), "another fingerprint, or no protocol");
             next.before = Some(Box::new((self, header.clone())));

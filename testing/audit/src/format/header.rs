@@ -74,6 +74,19 @@ impl Header {
         Ok(())
     }
 
+    /// H10.
+    pub(super) fn check_checkpoint_size(&self, checkpoint: &[u8]) -> Result<()> {
+        let has_long_file =
+            checkpoint.last_chunk().is_some_and(|it| u32::from_be_bytes(*it) > 96_000);
+        let most_kib = match (self.closes(), has_long_file) {
+            (false, _) => 32,
+            (true, false) => 128,
+            (true, true) => 320,
+        };
+        ensure!(checkpoint.len() <= most_kib << 10, "a checkpoint of over {most_kib} KiB");
+        Ok(())
+    }
+
     pub(super) fn closes(&self) -> bool {
         self.next != Digest::default()
     }
@@ -163,12 +176,14 @@ impl<'a> Certified<'a> {
     pub fn read_either(input: &mut Input<'a>) -> Result<Self> {
         let before = input.0;
         let (header, [kind]) = (Header::read(input)?, input.array()?);
+        // H8.
+        let (kind, is_ml_dsa) = kind.checked_sub(48).map_or((kind, false), |kind| (kind, true));
         ensure!(kind <= 2, "an unknown kind of certificate");
         Ok(Self {
             header,
             is_early: kind == 2,
             voucher: if kind == 1 { Some((Header::read(input)?, input.path()?)) } else { None },
-            seal: Seal { signers: u128::from_be_bytes(input.array()?), signature: input.take(48)? },
+            seal: Seal::read(input, is_ml_dsa)?,
             bytes: input.since(before),
         })
     }

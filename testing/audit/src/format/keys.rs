@@ -10,6 +10,7 @@ use serde::Deserialize;
 use super::{Committee, Digest, Id, Input, decode, ed25519, hash, tagged};
 
 const LONG_FORM: [u8; 64] = [0xff; 64];
+pub(super) const ML_DSA_SIGNATURE_BYTES: usize = ml_dsa_65::SIG_LEN;
 const MAX_CARRIED_BYTES: usize = 16_384;
 
 #[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
@@ -136,7 +137,7 @@ impl LedgerSignature {
         }
         let (carried, bytes) = (input.bytes()?, input.bytes()?.to_vec());
         ensure!(carried.len() <= MAX_CARRIED_BYTES, "too many successions");
-        ensure!(bytes.len() <= ml_dsa_65::SIG_LEN, "too long a signature");
+        ensure!(bytes.len() <= ML_DSA_SIGNATURE_BYTES, "too long a signature");
         let successions = decode(carried, |input| {
             std::iter::from_fn(|| (!input.0.is_empty()).then(|| Succession::read(input))).collect()
         })?;

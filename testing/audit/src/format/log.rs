@@ -134,8 +134,7 @@ impl<'a> Batch<'a> {
             input.expect(&[3])?;
         }
         let checkpoint = input.bytes()?;
-        let most_kib = if certified.header.closes() { 128 } else { 32 };
-        ensure!(checkpoint.len() <= most_kib << 10, "a checkpoint of over {most_kib} KiB");
+        certified.header.check_checkpoint_size(checkpoint)?;
         let voids = (0..input.u32()?).map(|_| input.u32()).collect::<Result<_>>()?;
         let slots = certified.header.count.checked_sub(certified.header.forced);
         let parts = has_parts.then(|| Part::read_all(input, slots)).transpose()?;
