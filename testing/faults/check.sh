@@ -107,7 +107,7 @@ declare -A runs=(
             --falsify changes_of_committee"
 
   [keys]="$archived --spares 1 --seconds 270 --round-seconds 1 --till --episodes
-          ledger_replace_key,follower_wipe,ledger_restore_from_nothing,epoch_replace_by_a_newcomer"
+          ledger_replace_key,follower_wipe,epoch_move_to_ml_dsa,ledger_restore_from_nothing,epoch_replace_by_a_newcomer"
 
   # Members and the ledger prune by the follower's archive. `ethereum` needs contracts/install.sh.
   [archive]="$archived --seconds 270 --round-seconds 1 --falsify an_archive --episodes

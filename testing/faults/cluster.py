@@ -35,6 +35,9 @@ class Cluster:
         self.node_cpus = args.node_cpus or ",".join(map(str, os.sched_getaffinity(0)))
         self.start_ms, self.rows, self.is_over = now_ms(), 0, False
         self.fingerprint = None
+        # Of the certifying keys, and of the ledger's.
+        is_ml_dsa = "--scheme=ml-dsa-65" in args.init
+        self.scheme, self.ledger_scheme = ("ml-dsa-65", "ml-dsa-65") if is_ml_dsa else ("bls", "ed25519")
         self.logging = threading.RLock()
         os.makedirs(f"{self.out}/logs")
         names = ("events", "faults.csv", "metrics", "cpu")
@@ -204,7 +207,7 @@ class Cluster:
         node.command = [self.args.larkspur, "member", "--config", node.config]
         setup = [self.args.larkspur, "--json", "setup"]
         addresses = [f"--peer-address={node.ip}:{peer_port}", f"--url={node.url}"]
-        sh(*setup, "member", f"--dir={directory}", f"--name={node.name}", *addresses)
+        sh(*setup, "member", f"--dir={directory}", f"--name={node.name}", f"--scheme={self.scheme}", *addresses)
         own = {"peer_listen": f"0.0.0.0:{peer_port}", "api_listen": f"0.0.0.0:{api_port}"}
         settings = (first / "member.toml").read_text()
         for key, value in [*own.items(), *zip(["data", "mirror"], (it.data for it in node.disks))]:

@@ -71,11 +71,19 @@ class EpochEpisodes(UpgradeEpisodes):
     def epoch_rotate_all(self) -> None:
         self._rotate(self.c.members)
 
-    def _rotate(self, nodes: list[Node]) -> None:
+    def epoch_move_to_ml_dsa(self) -> None:
+        """Once certificates have moved, it only rotates the keys."""
+        self.c.scheme = "ml-dsa-65"
+        self._rotate(self.c.members, self._faults_but_the_ledgers())
+        self._renew_spare()
+
+    def _rotate(self, nodes: list[Node], faults: Sequence[Fault] = ()) -> None:
+        scheme = f"--scheme={self.c.scheme}"
         for node in nodes:
             node.entry = node.config.with_name(f"entry-{self.epoch + 1}.json")
-            self._run("new-keys", f"--out={node.entry}", on=node)
-        self._change(self.c.members, *(f"--rotate={it.entry}" for it in nodes))
+            self._run("new-keys", scheme, f"--out={node.entry}", on=node)
+        entries = (f"--rotate={it.entry}" for it in nodes)
+        self._change(self.c.members, scheme, *entries, faults=faults)
         for node in nodes:
             self._run("retire-keys", on=node, seconds=PATIENCE_SECONDS)
 

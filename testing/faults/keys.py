@@ -12,14 +12,12 @@ KEY = "--key="
 
 
 class KeyEpisodes(EthereumEpisodes):
-    ledger_scheme = "ed25519"
-
     def ledger_replace_key(self) -> None:
         """A fault comes between the ledger's restart and the change that retires its old key."""
         c, ledger = self.c, self.c.ledger
         [old] = [Path(it.removeprefix(KEY)) for it in ledger.command if it.startswith(KEY)]
         # There is no way back.
-        self.ledger_scheme = self.random.choice([self.ledger_scheme, "ml-dsa-65"])
+        c.ledger_scheme = self.random.choice([c.ledger_scheme, "ml-dsa-65"])
         if self.random.random() < 0.5:
             self.detail += "after a key that is lost, "
             self._appoint(old, f"lost-{self.epoch}.key")
@@ -29,7 +27,7 @@ class KeyEpisodes(EthereumEpisodes):
         faults = ["calm", "wipe", "power_all", "power_ledger"]
         can_restore = self.args.prune_by_archive and not c.archive.is_down
         fault = self.random.choice(faults + ["ledger_restore_from_a_backup"] * can_restore)
-        self.detail += f"{self.ledger_scheme}, {fault}, "
+        self.detail += f"{c.ledger_scheme}, {fault}, "
         getattr(self, fault)()
         self._expect_ready([*c.members, ledger], 90, f"after {fault}")
 
@@ -39,7 +37,7 @@ class KeyEpisodes(EthereumEpisodes):
     def _appoint(self, old: Path, file: str) -> str:
         """Steps 1 and 2. Returns the new key's name."""
         larkspur = CommandLine(self.c, self.args.larkspur, old.parent)
-        flags = [f"{KEY}{old}", f"--out={file}", f"--scheme={self.ledger_scheme}"]
+        flags = [f"{KEY}{old}", f"--out={file}", f"--scheme={self.c.ledger_scheme}"]
         name = larkspur.must("ledger", "new-key", *flags)["key"]
         self._restart_ledger_with(old.with_name(file))
         return str(name)

@@ -29,6 +29,7 @@ EVENTS = [
     "silence",
     "fall_behind",
 ]
+EVENTS_OF_THE_STAND_IN = ["ledger_replace_key", "epoch_move_to_ml_dsa"]
 
 
 class CombinedEpisodes(CopiesEpisodes):
@@ -38,15 +39,15 @@ class CombinedEpisodes(CopiesEpisodes):
     def together(self) -> None:
         """Two changes or faults in a row, often while the archive or the follower is down."""
         if len(self.events_to_come) < 2:
-            drawn = EVENTS + ["ledger_replace_key"] * (not self.args.anvil)
+            drawn = EVENTS + EVENTS_OF_THE_STAND_IN * (not self.args.anvil)
             self.events_to_come += tuple(self.random.sample(drawn, len(drawn)))
         events, self.events_to_come = self.events_to_come[:2], self.events_to_come[2:]
-        outages: dict[str, Outage] = {
-            "nothing": nullcontext,
-            "the follower": self._without_follower,
-        }
-        # A leaver would wait for the archive.
-        if not any(it.startswith("epoch_replace") for it in events):
+        outages: dict[str, Outage] = {"nothing": nullcontext}
+        # A leaver would wait for the archive, and so for the follower that writes it (X13).
+        is_replaced = any(it.startswith("epoch_replace") for it in events)
+        if not is_replaced or self.c.archiver is not self.c.follower:
+            outages["the follower"] = self._without_follower
+        if not is_replaced:
             outages["the archive"] = self.c.archive.outage
         down = self.random.choice(sorted(outages))
         self.detail += f"with {down} down"
