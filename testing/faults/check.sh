@@ -133,6 +133,8 @@ declare -A runs=(
 
   # Fewer copies than a quorum, while members have the only ones.
   [copies]="$copies"
+  [copies-attacked]="$copies --episodes copies_outage,copies_outage,copies_outage,copies_power_members --attacks
+                     empty-claims,no-copies,too-few-copies,fewest-copies,forged-manifests,false-manifests,drop-duties,never-whole,private-blocks,false-appointments,unchecked-manifests"
   [copies-on-ethereum]="$copies --anvil ${ANVIL:-$anvil}"
 
   # Byzantine members. `attacks` plays each of larkspur-byzantine's, as far as its time goes.

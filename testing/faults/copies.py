@@ -22,6 +22,11 @@ READY_SECONDS = 90
 
 
 class CopiesEpisodes(KeyEpisodes):
+    def copies_outage(self) -> None:
+        """No other fault, for a run with Byzantine members."""
+        with self._nothing_kept():
+            self._wait(0.5)
+
     def copies_lose_disks_in_turn(self) -> None:
         """Every honest member gets an empty or an old disk, as soon as those before are ready."""
         with self._nothing_kept():
@@ -102,19 +107,20 @@ class CopiesEpisodes(KeyEpisodes):
             self._go_on_without_ledger(late, time.time() + 0.1)
 
     def _bare_batches(self) -> int:
-        texts = (http(f"{it.admin}/metrics")[1] for it in self.c.members)
+        texts = (http(f"{it.admin}/metrics")[1] for it in self._others(self.c.attackers))
         return sum(map(int, re.findall(r"\nlarkspur_bare_batches_total (\d+)", "".join(texts))))
 
     @contextmanager
     def _nothing_kept(self) -> Iterator[None]:
         """Afterwards f members are down, and the rest must supply all the payloads."""
         c = self.c
-        if c.attackers:
-            self.attack()
         keepers = [c.archiver] if self.args.anvil else [c.ledger, c.follower]
         c.kill(keepers)
         before = self._bare_batches()
-        self._wait()
+        if c.attackers:
+            self.attack()
+        else:
+            self._wait()
         if self._bare_batches() == before:
             self.failures.append("no member stored a bare part, so nothing was tested")
         yield
