@@ -50,7 +50,7 @@ anvil=$(echo "$here"/../../contracts/node_modules/@foundry-rs/anvil-*/bin/anvil)
 copies="--members 7 --spares 1 --seconds 420 --rate 300 --payload-bytes 3000 --recorders 1 --flood 1 --prune-by-archive
         --init=--copies=4 --set tuning.bare_parts_from_mbit=1 --retention-seconds 1 --lifetime-ms 8000
         --init=--max-lifetime-ms=12000 --fault-seconds 4 --gap-seconds 1 --round-seconds 3 --episodes
-        copies_lose_disks_in_turn,copies_power_members,copies_replace,copies_flap,copies_switch,chaos,copies_switch"
+        copies_lose_disks_in_turn,copies_power_members,copies_replace,copies_flap,copies_damage,copies_switch,chaos,copies_switch"
 declare -A runs=(
   # Disks that acknowledge syncs and do nothing. The check must find that confirmations were lost.
   [control]="$single control_lying_disks"

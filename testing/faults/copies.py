@@ -13,6 +13,7 @@ import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 
+from disk import damage
 from keys import KeyEpisodes
 from node import Node
 from system import http
@@ -58,6 +59,20 @@ class CopiesEpisodes(KeyEpisodes):
             self._await_members(nodes, "after they had flapped")
             c.wipe(self._tolerated(self._others(nodes)))
             self._await_members(c.members, "after the next wipe")
+
+    def copies_damage(self) -> None:
+        """Members come back with a damaged log file, in turn."""
+        c = self.c
+        with self._nothing_kept():
+            for _ in range(3):
+                c.kill(nodes := self._tolerated())
+                for node in nodes:
+                    logs = [it for it in node.disks[0].files() if it.suffix == ".log"]
+                    fullest = max(logs, key=lambda it: len(it.read_bytes().rstrip(b"\0")))
+                    self.detail += f"{node.name}: {damage(fullest, self.random)}. "
+                c.play("damage_disk", nodes, lambda node: node.disks[0].sync(), down=True)
+                c.restart(nodes)
+                self._await_members(c.members, "after their damage")
 
     def copies_replace(self) -> None:
         """The leaver has copies that its successor lacks, and the others then lose theirs."""
@@ -119,6 +134,7 @@ class CopiesEpisodes(KeyEpisodes):
         before = self._bare_batches()
         if c.attackers:
             self.attack()
+            self.detail += ". "
         else:
             self._wait()
         if self._bare_batches() == before:
