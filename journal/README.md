@@ -348,6 +348,7 @@ These twenty decisions still shape the design. The sections after this one list 
 - [2420](2420-the-simulator-gets-machines-that-stall.md) The simulator gets stalls, jitter, a sick member and costs for messages, and reproduces the collapse that real machines showed.
 - [2442](2442-model-the-verdict-by-acknowledgements.md) Acknowledgements as the verdict on signatures, which members do not use. A model shows six rules that it needs.
 - [2821](2821-count-the-copies.md) The simulator counts the copies of every payload. It found two losses at a change of committee, and a member that was ready too soon.
+- [2940](2940-the-new-features-together.md) Orders, new keys, fewer copies and restarts, tried together from outside. It found one wrong answer, and that backlogs of partial batches drain slowly.
 
 ## The repository
 
@@ -976,6 +977,7 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [2394](2394-bug-evidence-above-a-closing-header.md) Evidence against a pre-confirmation above a closing header did not verify.
 - [2395](2395-bug-wrong-arguments-and-waits.md) One wrong argument stalled other callers, and two waits gave up.
 - [2403](2403-bug-a-backlog-expired-on-the-way.md) Under overload, the lanes carried transactions that expired on the way.
+- [2941](2941-an-abandoned-ledger-key.md) A ledger key that was appointed and then abandoned made genuine receipts and archives look forged.
 
 ## The old words
 

@@ -119,7 +119,7 @@ declare -A runs=(
   [providers]="$archived --seconds 270 --round-seconds 3 --anvil ${ANVIL:-$anvil} --episodes
                provider_limits,provider_gas_spike,silence,provider_late_finality,chain_reorg,follower_wipe,provider_gas_spike,chain_stall"
 
-  # Wallets, streams, a feed of senders and auditors' receipts. They need sdk/python/build.sh.
+  # Wallets, streams, a feed of senders and auditors' receipts. They need both SDKs' build.sh.
   [customers]="$customers $brisk --episodes
                silence,hunt_leaders,power_all,cut,follower_wipe,split,ledger_kill,wipe,kill_all,pause,chaos,mute,rolling_restart"
   [customers-in-epochs]="$customers --spares 1 --fault-seconds 3 --gap-seconds 1 --episodes
