@@ -9,6 +9,7 @@ mod bare_parts;
 mod bare_reads;
 mod commands;
 mod committees;
+mod copies;
 mod custody;
 mod damage;
 mod disks;
