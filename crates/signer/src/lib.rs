@@ -10,7 +10,7 @@ mod server;
 mod tls;
 mod wire;
 
-pub use remote_key::{Certifier, RemoteKey, Stop};
+pub use remote_key::{Certifier, RemoteKey, Stop, is_ledger_waiting};
 pub use server::{HeldKey, Server};
 pub use tls::create_certificates;
 

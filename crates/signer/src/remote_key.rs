@@ -5,7 +5,11 @@ use std::{
     future::ready,
     num::NonZero,
     path::{Path, PathBuf},
-    sync::{Arc, LazyLock, mpsc},
+    sync::{
+        Arc, LazyLock,
+        atomic::{AtomicBool, Ordering::Relaxed},
+        mpsc,
+    },
     time::{Duration, Instant},
 };
 
@@ -32,6 +36,13 @@ const RETRY_PAUSE: Duration = Duration::from_millis(200);
 
 /// Ends the process when the ledger's key cannot sign. The ledger's files allow for a crash at any point.
 pub type Stop = Arc<dyn Fn(Error) -> Infallible + Send + Sync>;
+
+static IS_LEDGER_WAITING: AtomicBool = AtomicBool::new(false);
+
+/// Whether this process's last call for a signature of the ledger's failed, and is being repeated.
+pub fn is_ledger_waiting() -> bool {
+    IS_LEDGER_WAITING.load(Relaxed)
+}
 
 /// Where a key is, and its public half. A node's key file has this in place of the secret.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -153,12 +164,14 @@ struct Signer<T> {
     remote: RemoteKey,
     client: Client,
     recent: Mutex<LruCache<Digest, T>>,
+    last_signed: Mutex<Instant>,
 }
 
 impl<T: Clone> Signer<T> {
     fn new(remote: &RemoteKey) -> Self {
         let client = Client::new(&remote.url, remote.tls.clone());
-        Self { remote: remote.clone(), client, recent: LruCache::new(REMEMBERED).into() }
+        let (recent, last_signed) = (LruCache::new(REMEMBERED).into(), Instant::now().into());
+        Self { remote: remote.clone(), client, recent, last_signed }
     }
 
     async fn sign<F: Future<Output = Option<T>>>(
@@ -176,6 +189,7 @@ impl<T: Clone> Signer<T> {
                 Error::Unavailable(self.client.url.clone(), why)
             })?;
         self.recent.lock().put(name, signed.clone());
+        *self.last_signed.lock() = Instant::now();
         Ok(signed)
     }
 }
@@ -186,19 +200,21 @@ impl Signer<Bytes> {
         self.sign(message, verify).await
     }
 
+    /// It gives up only if no other call succeeds either. Otherwise strangers could stop the ledger, by
+    /// asking for more proofs than a KMS's quota allows.
     async fn insist(&self, key: &LedgerKey, message: &[u8]) -> Result<Bytes, Error> {
-        let (began, mut has_warned) = (Instant::now(), false);
+        let began = Instant::now();
         loop {
             match self.as_ledger(key, message).await {
                 Err(error @ (Error::Unavailable(..) | Error::File(..)))
-                    if began.elapsed() < LEDGER_PATIENCE =>
+                    if began.max(*self.last_signed.lock()).elapsed() < LEDGER_PATIENCE =>
                 {
-                    if !std::mem::replace(&mut has_warned, true) {
+                    if !IS_LEDGER_WAITING.swap(true, Relaxed) {
                         tracing::warn!(%error, "the ledger waits for its signer");
                     }
                     tokio::time::sleep(RETRY_PAUSE).await;
                 }
-                signed => return signed,
+                signed => return signed.inspect(|_| IS_LEDGER_WAITING.store(false, Relaxed)),
             }
         }
     }

@@ -83,6 +83,9 @@ pub async fn make(args: NewArgs, output: Output) -> Result {
         return Err(anyhow!("the keys in {} have had a seat already", path.display()))
             .advise("if that file came back with a backup, delete it and run this again");
     }
+    if ring.current().signer().is_some() && keys.signer().is_none() {
+        output.progress("The present key is at a signer, and the new one is not: see --signer.");
+    }
     if !is_made && !args.print_secret {
         keys.save(&path).advise("for a credential or a secrets manager, pass --print-secret")?;
     }

@@ -104,6 +104,10 @@ async fn the_ledger_signs_through_a_signer_and_waits_while_that_restarts() {
         if number == 2 {
             fail(dir, &new_key, "--may-appoint").await;
             signer.process.kill().await.unwrap();
+            let admin = stage.cluster.ledger_admin().unwrap();
+            let says = async || http_get(admin, "/readyz").await.unwrap_or_default();
+            until("the ledger says why it waits", async || says().await.contains("its signer"))
+                .await;
             signer = Signer::start(dir, &signer.address, "--may-appoint").await;
         }
         let made = succeed(dir, &new_key).await;
