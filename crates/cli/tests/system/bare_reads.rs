@@ -18,7 +18,7 @@ use crate::stage::{POLL, Stage, committee_of, metric, within};
 const BEHIND: MemberId = MemberId(3);
 
 /// Repeats a call for as long as the member is behind, which a busy machine can cause at any time.
-async fn once_in_sync<T>(mut call: impl AsyncFnMut() -> tonic::Result<T>) -> T {
+pub async fn once_in_sync<T>(mut call: impl AsyncFnMut() -> tonic::Result<T>) -> T {
     loop {
         match call().await.map_err(Refusal::from) {
             Ok(answer) => return answer,
@@ -29,7 +29,7 @@ async fn once_in_sync<T>(mut call: impl AsyncFnMut() -> tonic::Result<T>) -> T {
 }
 
 /// Reads from one member, so that no failover can hide a batch that it does not give.
-async fn read_log(url: &str, last: Height) -> Vec<Batch> {
+pub async fn read_log(url: &str, last: Height) -> Vec<Batch> {
     let mut log = Vec::new();
     once_in_sync(async || {
         let request = FollowRequest::of(Some(From::Height(log.len() as u64 + 1)), false);

@@ -24,7 +24,7 @@ const MEMBERS: [MemberId; 4] = [MemberId(0), MemberId(1), MemberId(2), MemberId(
 const LONG_ENOUGH_TO_CONFIRM: Duration = Duration::from_secs(4);
 
 /// The log files that hold anything, oldest first.
-fn logs(data: &Path) -> Vec<PathBuf> {
+pub fn logs(data: &Path) -> Vec<PathBuf> {
     let is_used = |path: &PathBuf| {
         let mut first = [0; 16];
         File::open(path).unwrap().read_exact_at(&mut first, 0).is_ok() && first != [0; 16]

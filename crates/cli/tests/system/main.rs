@@ -18,6 +18,7 @@ mod ethereum;
 mod files;
 mod flood;
 mod followers;
+mod gathering;
 mod keys;
 mod known_issues;
 mod old_ledger;
