@@ -21,9 +21,12 @@ Only the chosen options were built.
 ## The result
 
 On 31 machines with 12 copies, at 600,000 a second while the leader and then a region failed, all 15,000,000 transactions settled. The ledger took in 236 MB/s, which is the log once.
-The median member's background threads, which post, gather and serve, used 0.13 cores. That is one run.
+The median member's background threads, which post, gather and serve, used 0.13 cores. That is [one run](2861/runs.txt).
+In another, at 280,000 a second, an archiving follower read the members' feeds, and was never over 1.3 s behind.
+
+After the ledger had been down for 90 s, a backlog of small batches was posted at only 45 to 100 a second, as a poster gathered eight at once and sent one in each post. It now gathers up to 40, and posts them together.
 
 ## What is left
 
-- The store reads a batch's whole blob for any of its parts, and its ids for a query. It writes past the page cache, so those reads come from the disk.
-- No follower has read a committee with fewer copies at that rate.
+- The store reads a batch's whole blob for any of its parts. It writes past the page cache, so those reads come from the disk.
+- No follower has read a committee with fewer copies at 600,000 a second.
