@@ -28,7 +28,7 @@ async fn start(replacements: usize) -> (Stage, Vec<Preconfirmation>) {
     let settings = vec!["tuning.bare_parts_from_mbit=0".parse().unwrap()];
     let options =
         Options { copies: Some(4), cuttable: true, replacements, settings, ..committee_of(7) };
-    let mut stage = Stage::start(options).await;
+    let stage = Stage::start(options).await;
     stage.cluster.cut_from_ledger(stage.everyone()).unwrap();
     let mut paid = Vec::new();
     while paid.len() < 35 || !have_all_bare_parts(&stage).await {
