@@ -25,6 +25,8 @@ A run of 100 members takes minutes, so these are of 28 members with the interval
 The first row is what larger blocks and advances gain, as the window is slack there. We did not build the two halves apart.
 The last row's longer gap is a cost that we did not trace. A larger advance probably leaves more to fetch when a region dies.
 
+**On 100 machines**, at 100,000 a second, the build with this change and [deferred acknowledgements](2801-deferred-acknowledgements.md) gave 475/631, after a first 5 s of 561/1,786. The build before them gave 1,065/6,128 there, with refusals. The two changes were not timed apart.
+
 **Not chosen.**
 
 - *The newest round trip*, which the deadline uses. It grows with load, so an overloaded committee would widen its own window. The distance goes by the shortest trip to each peer.

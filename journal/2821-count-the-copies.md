@@ -20,6 +20,20 @@ lanes have spare holders, so one lost copy seldom takes the count under the leas
 
 All three are mended. The last showed only through empty bundles, which we had nearly left out of the count as having nothing to lose.
 
+Three of the next 1,500 seeds broke the liveness bound. Payloads that followed a manifest were sent only once, so one lost message halted an honest lane for as long as manifests stayed on.
+With that mended, 2,500 seeds pass, in which 3,551 disks were lost or damaged and then restored.
+
+**What attackers still gain.** One simulated run each, of 31 members with 12 copies at 300,000 a second, with `--scale 50 --signature-us 1 --mbit 2600 --ms 4000 --from-view 12`:
+
+| `--attack` | p50/p99 in ms | honest leaders |
+|---|---|---|
+| `empty-claims`, `fewest-copies` | 176/224, 188/243 | |
+| `manifest-stockpile`, `drop-duties` | 184/302, 184/333 | |
+| `forged-manifests`, `unchecked-manifests` | 212/283, 261/395 | |
+| `never-whole` | 204/785 | |
+| `acknowledge-to-owners` | 189/534 | Six were found slow, and handed over. |
+| `unclaimed-lanes` | 205/807 | Four were deposed, before members had volunteered for those lanes. |
+
 **Where the oracle was wrong.** It held members to claims for blocks whose *ancestors* had lost to a rival, and it compared a batch that had been fetched whole by its certificate, of which there can be several.
 
 **Seven losses are planted,** and a test or a campaign must see each: a vote with one claim too few, a claim before its sync, dropping claimed payloads, bare parts after a start by default, owing nothing after an old disk, a mark that is not stored, and being ready before the fresh block.

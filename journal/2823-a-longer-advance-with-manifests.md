@@ -18,3 +18,8 @@ Proposing a manifest before f+1 members have its payloads would gain 10 ms more.
 
 **Deputies.** A member that stands aside comes back just when others die (R22). In one run it was the next deputy: 14 members followed it, 7 had not yet heard of its return, and the view had no QC for 600 ms.
 Members now pass over a deputy that f+1 have lately listed as down. Other changes had removed that case before we could measure this one on it. In eleven other runs it changed one: the median fell from 745 to 543, and the longest gap rose from 479 to 589.
+
+**A sudden load.** On 31 machines, the leader was found slow 0.9 s into a load of 600,000 a second, and the handover cost about a quarter of a second of blocks. A member now judges no leader for 2 s after its own lane becomes busy.
+That is reasoned from the logs, and was not timed alone. A leader that really is slow keeps its view for that much longer.
+
+**Blocks more often: not kept.** With blocks every 24 ms and bundles every 12, the simulator's median at 40,000 a second fell from 137 to 128. On 31 machines it went from 139/198 to 135/220, for a fifth of a core more, in one run each.
