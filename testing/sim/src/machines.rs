@@ -21,7 +21,7 @@ pub struct Machines {
     pub slow_start_ms: u64,
     /// How many transactions each simulated one stands for beside itself. A bare part or a manifest has an id for each.
     pub further_ids: u64,
-    /// Whether links and CPUs differ as much as those of [`MEASURED`] did.
+    /// Whether links and CPUs differ as much as those of 31 measured machines did.
     pub are_uneven: bool,
     /// Whether clients choose members in proportion to their links, as the SDK does in the long run.
     pub clients_follow_links: bool,
