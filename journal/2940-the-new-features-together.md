@@ -17,7 +17,7 @@ All runs had three cores, which were often full, so their times are upper bounds
 | Old orders, after a raised lifetime, a new key and pruning | Three SDKs, with the first and the newest committee file | All gave the same outcomes. |
 | The guide's advice for a lost key | By hand | **[A wrong answer](2941-an-abandoned-ledger-key.md)**, which is fixed. |
 | Lists for `reconcile`, as spreadsheets and people save them | 75 variants | 72 gave the same report. Three with no id were refused. |
-| Four copies of seven: disks lost in turn, power cuts, a replaced member, changes of `copies` | Three audited runs, one on Ethereum: 200,000 confirmations | Nothing was lost, and nothing halted. |
+| Four copies of seven: disks lost in turn, power cuts, damaged logs, a replaced member, changes of `copies` | Four audited runs, one on Ethereum: 285,000 confirmations | Nothing was lost, and nothing halted. |
 | The same, with two Byzantine members and eleven attacks, or one and a lost disk | Two audited runs: 135,000 | The same. |
 | ML-DSA and remote signers, with three copies of five, a follower and an archive | By the guides, under load | Signatures of one scheme in the other's place, moves back, and appointments without the present key were all refused. |
 | A restart after three of four machines were lost, in both schemes | 40 s, with a window of 20 s | All 307 presented confirmations kept their positions. Three others gave evidence. |
@@ -31,9 +31,12 @@ The log made 33 small batches a second.
 |---|---|---|
 | Posting a backlog, after the ledger was down for 90 s | 45 to 100 | One batch to a post |
 | The same after 180 s, with up to 40 gathered at once, on loopback | 250 | It took 30 s. |
+| After 98 s, on the last build | 270 | It took 18 s, of which the first four passed before it began. |
 | A wiped member fetches what it owes | 17 to 53 | Each batch was charged as 64 kB. |
+| The same, charged by its size, with 16 at once | 80 | |
+| A member repairs a log file that was deleted | 13 | |
 
-The audit gives the ledger 10 s after its own fault, and then wants every batch settled within two rounds. Three of the five runs missed that, and the check was left as it is.
+The audit gives the ledger 10 s after its own fault, and then wants every batch settled within two rounds. Three of the six runs missed that, though not the one on the last build, and the check was left as it is.
 One more run was stopped, as each wiped member owed more than the one before.
 
 We first blamed round trips for the owed batches. A run on loopback was hardly faster.
