@@ -51,6 +51,11 @@ On machines without IFMA, an overload of 600,000 a second confirmed 410,000 at f
 The simulator never showed as deep a fall as the machines, so it does not prove that these cure it. With ten down all 12 holders check anyway, and the last two changes gain nothing.
 A shorter grace for fallback checks confirmed 5% more in one overloaded run, but tripled the fetches.
 
+## With the final rules
+
+At 600,000 a second on uneven links, through a dead leader and then a dead region, the worst 5 s had 218/425 and 218/413 in two seeds, and the longest gap was 284 ms.
+When ten members failed at once, the gap was 191 ms if they died and 447 ms if they froze. The simulator charges for less CPU than machines need, and those were slower.
+
 ## Larger parts of a check: not done
 
 On one busy core, in µs a signature of mixed senders: 3.9 in parts of 1,024 and 3.6 in parts of 2,048 with IFMA; 13.7 in parts of 384 and 13.0 in parts of 768 without.
