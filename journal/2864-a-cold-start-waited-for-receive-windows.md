@@ -27,4 +27,6 @@ With large packets the kernel widens the window slowly, and the delay lasted for
 | Raising `SO_RCVLOWAT` and lowering it again | As good, and it leaves the tuning on and needs no setting. None of our libraries offers that option without unsafe code. |
 | Sending padding over each new link | Not built. It would change the wire format, and the sender's window shrinks again when the link is idle. |
 
+On 31 machines with this change, the first 5 s had 303/610 at 500,000 a second and 239/532 at 400,000, one run each. Those were other machines, and the build had other fixes too.
+
 The public ports are unchanged: strangers can open thousands of connections there.
