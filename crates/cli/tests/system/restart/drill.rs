@@ -131,7 +131,8 @@ impl Drill {
         for (member, entry) in committee.ids().zip(&committee.file().members) {
             let (dir, old) = (format!("--dir new-{member}"), self.stage.config(member));
             let addresses = format!("--peer-address {} --url {}", entry.peer_address, entry.url);
-            self.ok(&format!("setup member {dir} --name {} {addresses}", entry.name)).await;
+            let keys = format!("--name {} --scheme {}", entry.name, entry.certifying_key.scheme());
+            self.ok(&format!("setup member {dir} {keys} {addresses}")).await;
             let (key, data, dial, ledger_url) =
                 ("member.key".into(), "data".into(), [].into(), None);
             let new =

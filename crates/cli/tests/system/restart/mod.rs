@@ -5,14 +5,14 @@ mod drill;
 use std::fs;
 
 use larkspur_client::{Client, Contradiction, Error, Options};
-use larkspur_harness::faults::Action;
-use larkspur_proof::{MemberId, Preconfirmation};
+use larkspur_harness::{cluster, faults::Action};
+use larkspur_proof::{MemberId, Preconfirmation, Scheme, fixtures::Fixture};
 
 use self::drill::{Drill, own};
 use crate::{
     damage::{flip, harm},
     followers::start_follower_with_urls,
-    stage::{http_get, until, within},
+    stage::{http_get, larkspur, until, within},
 };
 
 /// Waits until the follower with this ledger API proves a payment of the new committee.
@@ -58,7 +58,7 @@ async fn after_a_quorum_of_lost_disks_every_presented_confirmation_keeps_its_pos
     let dir = drill.dir.clone();
     let waits = (client.clone(), in_sdk.clone());
     let waits = tokio::spawn(async move {
-        let command = async |it| crate::stage::larkspur(&dir, it).await;
+        let command = async |it| larkspur(&dir, it).await;
         let (status, settle) = ("status status/0.lkpc --wait", "settle settle --wait");
         tokio::join!(waits.0.wait_honoured(&waits.1), command(status), command(settle))
     });
@@ -198,7 +198,8 @@ async fn after_a_batch_that_every_holder_lost_the_later_ones_are_kept_unpresente
     assert_eq!(drill.announce().await, 4);
     drill.save("paid", &held);
     drill.ok("restart present paid").await;
-    drill.carry_out(&[0, 1, 2], &[]).await;
+    // One signs twice, as after an interruption.
+    drill.carry_out(&[0, 0, 1, 2], &[]).await;
     drill.finish(&[held, later].concat(), &withdrawal).await;
 }
 
@@ -238,4 +239,97 @@ async fn with_f_faulty_members_no_restart_is_possible_though_every_operator_trie
     until("the notice is void", async || client.restart_windows().await.unwrap().is_empty()).await;
     // A faulty one cannot recover, and so cannot leave its declaration for another to add to.
     assert_eq!(drill.run(&format!("member {}", own(0))).await.0, 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_committee_on_ml_dsa_is_restarted_too() {
+    let options = cluster::Options { scheme: Scheme::MlDsa65, ..Drill::options(4) };
+    let mut drill = Drill::start(options).await;
+    drill.stage.client.wait_honoured(&drill.unnoted_payment().await).await.unwrap();
+    drill.cut_from_ledger(true);
+    let held = drill.stage.till.confirm(50).await;
+    drill.hit(Action::Kill, 0..4).await;
+    (0..4).for_each(|member| fs::remove_dir_all(drill.data(member)).unwrap());
+    drill.cut_from_ledger(false);
+    let withdrawal = drill.force_withdrawal().await;
+
+    drill.make_new_members().await;
+    assert_eq!(drill.announce().await, 4);
+    drill.save("paid", &held);
+    drill.ok("restart present paid").await;
+    drill.carry_out(&[0, 1, 2], &[]).await;
+    drill.finish(&held, &withdrawal).await;
+}
+
+#[tokio::test]
+async fn a_network_on_ethereum_is_refused() {
+    let dir = tempfile::tempdir().unwrap();
+    let (fixture, one) = (Fixture::new(4).on_chain(), 1.try_into().unwrap());
+    let committee =
+        fixture.with_contract(larkspur_ethereum::contract_for(&fixture.committee, one, one));
+    fs::write(dir.path().join("committee.json"), committee.json()).unwrap();
+    let entry = serde_json::to_vec(&committee.committee.file().members[0]).unwrap();
+    fs::write(dir.path().join("entry.json"), entry).unwrap();
+    for command in ["restart plan entry.json", "restart present ."] {
+        let (code, said) = larkspur(dir.path(), command).await;
+        let error = said[0]["error"].as_str().unwrap();
+        assert!(code == 1 && error.contains("no restart is possible"), "{said:?}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn with_fewer_copies_a_member_that_has_bare_parts_has_lost_nothing_and_keeps_the_rest() {
+    let settings = vec!["tuning.bare_parts_from_mbit=0".parse().unwrap()];
+    let options = cluster::Options { copies: Some(4), settings, ..Drill::options(7) };
+    let mut drill = Drill::start(options).await;
+    drill.hit(Action::Kill, [5, 6]).await;
+    let load = drill.load();
+    drill.stage.client.wait_honoured(&drill.unnoted_payment().await).await.unwrap();
+    drill.cut_from_ledger(true);
+    let mut paid = Vec::new();
+    for member in (0..5).cycle().take(30) {
+        paid.extend(
+            drill
+                .stage
+                .till
+                .confirm_by(5, 100, larkspur_client::Route::Pinned(MemberId(member)))
+                .await,
+        );
+    }
+    drill.hit(Action::Kill, 0..5).await;
+    let held = [load.stop().await, paid].concat();
+    // Each lane has four holders among these five. So the one that is left lacks the most that it can.
+    let bare_parts = async |member: u8| {
+        let config = drill.stage.config(MemberId(member));
+        let keys = larkspur_member::KeyRing::load(&config).unwrap();
+        let stopped = larkspur_member::restart::Stopped::open(
+            &config,
+            &keys,
+            drill.stage.cluster.committee(),
+        )
+        .unwrap();
+        let posted = drill.stage.client.ledger_status().await.unwrap().posted_height;
+        (
+            stopped.batches_after(posted).map(|it| it.unwrap().bare_parts().count()).sum::<usize>(),
+            member,
+        )
+    };
+    let (count, survivor) =
+        futures::future::join_all((0..5).map(bare_parts)).await.into_iter().max().unwrap();
+    assert!(count > 0, "every member has every payload");
+    let lost = Vec::from_iter((0..5).filter(|&it| it != survivor));
+    lost.iter().for_each(|&member| fs::remove_dir_all(drill.data(member)).unwrap());
+    drill.cut_from_ledger(false);
+    let withdrawal = drill.force_withdrawal().await;
+
+    drill.make_new_members().await;
+    assert_eq!(drill.announce().await, 4);
+    drill.save("paid", &held);
+    drill.ok("restart present paid").await;
+    drill.until_the_window_has_ended().await;
+    drill.refused(&drill.sign(survivor, "--lost --abandon"), "show no loss").await;
+    let (_, said) = drill.run(&drill.sign(lost[0], "--lost")).await;
+    assert!(said[0]["surviving_kept"].as_u64() > Some(0), "{said:?}");
+    drill.carry_out(&lost, &[survivor]).await;
+    drill.finish(&held, &withdrawal).await;
 }
