@@ -15,6 +15,7 @@ All runs had three cores, which were often full, so their times are upper bounds
 |---|---|---|
 | Orders, `reconcile`, pruning by a marked archive, bare parts, new ledger keys, changes of committee, lost disks and rot | Two audited runs of four members: 170,000 confirmations, 2,097 orders, 286 reports | No order was paid twice, and no report was wrong or incomplete. |
 | Old orders, after a raised lifetime, a new key and pruning | Three SDKs, with the first and the newest committee file | All gave the same outcomes. |
+| ML-DSA certificates, and four keys of the ledger in ML-DSA, with orders | One audited run: the audit found no violation | **A new client with the first file could not prove its payments**, as a signature carries only two such keys, and no SDK fetches closing proofs for that error. This is open, and it cut the checks of orders short. |
 | The guide's advice for a lost key | By hand | **[A wrong answer](2941-an-abandoned-ledger-key.md)**, which is fixed. |
 | Lists for `reconcile`, as spreadsheets and people save them | 75 variants | 72 gave the same report. Three with no id were refused. |
 | Four copies of seven: disks lost in turn, power cuts, damaged logs, a replaced member, changes of `copies` | Four audited runs, one on Ethereum: 285,000 confirmations | Nothing was lost, and nothing halted. |
