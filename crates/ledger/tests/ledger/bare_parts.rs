@@ -24,6 +24,7 @@ const BATCHES: u64 = 60;
 struct Peers {
     log: Vec<Batch>,
     has_fewer_copies: bool,
+    fetch_time: Duration,
     fetches: AtomicU64,
     /// How many are under way, and the most that ever were.
     open: Arc<[AtomicU64; 2]>,
@@ -39,9 +40,10 @@ impl Batches for Peers {
     fn read(&self, from: Height, _: u32) -> Run {
         self.fetches.fetch_add(1, SeqCst);
         let (batch, open) = (self.log[from.0 as usize - 1].clone(), self.open.clone());
+        let fetch_time = self.fetch_time;
         let answer = async move {
             open[1].fetch_max(open[0].fetch_add(1, SeqCst) + 1, SeqCst);
-            tokio::time::sleep(Duration::from_millis(50)).await;
+            tokio::time::sleep(fetch_time).await;
             open[0].fetch_sub(1, SeqCst);
             Ok(batch)
         };
@@ -50,14 +52,18 @@ impl Batches for Peers {
 }
 
 fn peers(ledger: &TestLedger, has_fewer_copies: bool) -> Arc<Peers> {
+    Arc::new(peers_with(ledger, BATCHES, has_fewer_copies))
+}
+
+fn peers_with(ledger: &TestLedger, batches: u64, has_fewer_copies: bool) -> Peers {
     let mut log = ledger.fixture.log();
     let batch = |height| {
         let transaction = ledger.draft(&[0; 64]).sign(&ledger.fixture.sender);
         let entries = in_bundles(Entries::new(vec![transaction], Vec::new()), &["1"]);
         log.append_with(height, entries, |_| ())
     };
-    let (log, (fetches, open)) = ((1..=BATCHES).map(batch).collect(), Default::default());
-    Arc::new(Peers { log, has_fewer_copies, fetches, open })
+    let (log, (fetches, open)) = ((1..=batches).map(batch).collect(), Default::default());
+    Peers { log, has_fewer_copies, fetch_time: Duration::from_millis(50), fetches, open }
 }
 
 /// A member's store, in which the batches of some heights are bare.
@@ -90,6 +96,28 @@ async fn a_member_that_takes_over_fetches_what_it_has_only_bare() {
     }
     assert_eq!(peers.fetches.load(SeqCst), BATCHES * 4 / 5);
     assert!((9..=48).contains(&peers.open[1].load(SeqCst)), "it reads ahead, within a bound");
+}
+
+/// The backlog is that of 27 s without a ledger, and the poster has a ninth of that time for it. A fetch
+/// takes two round trips across a continent, and the holders' reads.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "the backlog is not posted yet")]
+async fn known_issue_a_backlog_of_partial_batches_is_posted_slowly() {
+    const BACKLOG: u64 = 840;
+    let ledger = TestLedger::with(Fixture::new(4), Duration::from_secs(1));
+    let fetch_time = Duration::from_millis(200);
+    let peers = Arc::new(Peers { fetch_time, ..peers_with(&ledger, BACKLOG, true) });
+    let (store, _dir) = store(&ledger, &peers.log, |_| true);
+    let log = WholeBatches::new(store.reader.clone(), peers.clone());
+    let fetched = async {
+        eventually("posting has begun", async || ledger.status().await.posted_height > 0).await;
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        peers.fetches.load(SeqCst)
+    };
+    tokio::select! {
+        never = poster::run(ledger.base(), log, Role::Member(MemberId(0))) => match never {},
+        fetches = fetched => assert!(fetches >= BACKLOG, "the backlog is not posted yet: {fetches}"),
+    }
 }
 
 /// Returns how many batches were fetched, and how many assignments declined.
