@@ -144,7 +144,7 @@ impl LedgerSignature {
         Ok(Self { carried: Some((successions, hash("larkspur/successions/v1", carried))), bytes })
     }
 
-    pub(super) fn is_long(&self) -> bool {
+    pub fn is_long(&self) -> bool {
         self.carried.is_some()
     }
 
