@@ -36,6 +36,7 @@ With that mended, 2,500 seeds pass, in which 3,551 disks were lost or damaged an
 
 **Where the oracle was wrong.** It held members to claims for blocks whose *ancestors* had lost to a rival, and it compared a batch that had been fetched whole by its certificate, of which there can be several.
 
-**Seven losses are planted,** and a test or a campaign must see each: a vote with one claim too few, a claim before its sync, dropping claimed payloads, bare parts after a start by default, owing nothing after an old disk, a mark that is not stored, and being ready before the fresh block.
+**Six losses are planted,** and a test or a campaign must see each: a vote with one claim too few, a claim before its sync, dropping claimed payloads, owing nothing after an old disk, a mark that is not stored, and being ready before the fresh block.
+A seventh, bare parts after a start by default, stopped losing anything once such batches were owed (R24). An older planted bug covers taking them without owing them.
 
 The model of [700](700-vote-without-the-payload.md)'s rules is removed, as nothing that was built rests on it.

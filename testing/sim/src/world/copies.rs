@@ -7,9 +7,10 @@ use larkspur_protocol::{Body, Message, Record, Status, Write};
 
 use super::World;
 
-/// The chance that a member gets owed batches within one tick, and how many at most.
+/// The chance that a member gets owed batches within one tick, and how many at most. That is about 190
+/// a second, where a real member has been timed at 80.
 const FETCH_PERCENT: u64 = 40;
-const TICK_BATCHES: usize = 64;
+const TICK_BATCHES: usize = 24;
 
 impl World<'_> {
     pub(super) fn note_body(&mut self, host: usize, body: &Body) {
