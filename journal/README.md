@@ -141,8 +141,6 @@ These twenty decisions still shape the design. The sections after this one list 
 - [2620](2620-ordering-bulk-while-it-is-checked.md) Receipts let a leader order bulk bundles while they were checked. They went with the two lanes.
 - [2740](2740-attacks-on-the-two-lanes.md) The verdict by acknowledgements withstood an independent attack, and six rules around it did not.
 - [2741](2741-attacks-on-handovers-budgets-and-standing-aside.md) Byzantine members could outlast the handover of a slow leader, use up a busy lane's budget, and make healthy members stand aside.
-- [2601](2601-refuse-by-the-time-waited.md) Admission refuses what has waited for a second, in place of shedding, so bursts and sudden peaks stay whole.
-- [2741](2741-attacks-on-handovers-budgets-and-standing-aside.md) Byzantine members can outlast the handover of a slow leader, use up a busy lane's budget, and make healthy members stand aside.
 - [2601](2601-refuse-by-the-time-waited.md) Admission sheds only queues that are a second old, so bursts and sudden peaks stay whole. Deleting shedding broke recovery.
 - [2402](2402-larger-turns-in-admission.md) Admission takes turns of 1,024, and several at once from a long queue.
 - [2822](2822-shed-at-once-without-cpu-to-spare.md) A backlog is shed at once if members have no CPU to spare, and after a second otherwise.
@@ -300,7 +298,9 @@ These twenty decisions still shape the design. The sections after this one list 
 - [2642](2642-fewer-checks-under-a-high-load.md) Under a high load a busy member leaves out its spare checks. One spare in place of two was undone. Every check is shared among threads.
 - [2820](2820-limits-that-follow-the-round-trip.md) Blocks and the window grow with the round trip, as the window took the world's jitter for a queue.
 - [2823](2823-a-longer-advance-with-manifests.md) With manifests a lane's advance follows its load, which gains about 25 ms with ten down.
+- [2960](2960-a-hundred-members-on-separate-machines.md) A hundred members world-wide confirm 100,000 a second, also while two regions fail.
 - [2961](2961-memory-with-no-sender-repeated.md) At 250,000 a second from senders that never repeat, a member levels off at 1.8 GiB.
+- [2962](2962-fewer-copies-on-31-machines.md) Where the time goes with 12 copies: 550,000 a second through failures on fast machines, and about 360,000 on slower ones.
 
 ## Testing
 
