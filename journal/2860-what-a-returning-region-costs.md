@@ -36,5 +36,8 @@ A run on 31 machines, with 12 copies at 600,000 a second, showed two more:
 
 We first ended the wait as soon as bundles could come again. One run then had a p99 of 358, as the member still lacked the batches between its log and the first new bundle.
 
+**That wait is now only for networks with fewer copies.** In default networks it broke the liveness bound by 30 to 50 ms, in seeds 4000000322, 5500000217 and 5500000271. Taking clients at once, and only staying listed as down, still failed the second.
+The figures above, and the runs with 21 copies in [2962](2962-fewer-copies-on-31-machines.md), had the wait.
+
 **Pacing whole batches was not built.** The median falls by 20 to 35 ms once the region is back, and pacing would put that off to save at most 8.
 The simulator charges nothing for serving, so we reckoned that cost: about 0.3 cores at each server, of which fetching at 1.5 times the log's rate would save a third.

@@ -71,12 +71,14 @@ impl Withholding {
         } else if self.repeats.as_mut().is_some_and(|it| it.due(&cx.clock, cx.tuning.timeout_ms)) {
             cx.outbox.send(Recipient::All, NonVoting::Behind(true));
         }
-        self.has_gap = self.relies_on_batches(cx)
-            || (self.has_gap && self.is_rejoining(cx) && lacks_voted_blocks(safety));
+        let is_closing_gap = self.has_gap && self.is_rejoining(cx) && lacks_voted_blocks(safety);
+        self.has_gap =
+            cx.committee.has_fewer_copies() && (self.relies_on_batches(cx) || is_closing_gap);
     }
 
     /// Whether it relies on batches, or has not had every block up to its highest QC since. It could then
-    /// neither check a lane nor answer a client in time, so it does not yet say that it works.
+    /// neither check a lane nor answer a client in time, so it does not yet say that it works. That is only
+    /// so with fewer copies, as the wait would break a default network's liveness bound (journal 2860).
     pub fn has_gap(&self) -> bool {
         self.has_gap
     }
