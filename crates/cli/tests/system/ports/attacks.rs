@@ -112,10 +112,7 @@ fn handover() -> Vec<Attack> {
         let request = v1::OfferRequest { closing_proof, ..Default::default() };
         Request::grpc("/larkspur.v1.Handover/Offer", &request)
     };
-    let unknown = v1::BundlesRequest { height: 1, block: vec![0; 32].into() };
-    let bundles = Request::grpc("/larkspur.v1.Holder/Bundles", &unknown);
     vec![
-        Attack::new(Kind::Served, "of a block that it lacks", bundles),
         Attack::new(Kind::Served, "only a question", offer(0)),
         Attack::new(Kind::Garbage, "not a closing proof", offer(100_000)),
     ]
@@ -127,7 +124,10 @@ fn holder(network: &Network) -> Vec<Attack> {
             v1::PartsRequest { height: network.large.certified.header().height.0, numbers };
         Request::grpc("/larkspur.v1.Holder/Parts", &request)
     };
+    let unknown = v1::BundlesRequest { height: 1, block: vec![0; 32].into() };
+    let bundles = Request::grpc("/larkspur.v1.Holder/Bundles", &unknown);
     vec![
+        Attack::new(Kind::Served, "of a block that it lacks", bundles),
         Attack::new(Kind::Served, "only a question", parts(Vec::new())),
         Attack::new(Kind::Unread, "all of a large batch", parts((0..1_000).collect())),
     ]
