@@ -476,3 +476,24 @@ async fn a_till_that_times_its_checks_out_sells_while_the_ledger_is_silent() {
     };
     eventually(selling).await.unwrap();
 }
+
+/// Their answer to a repeat is the first pre-confirmation, which only an earlier file can verify.
+#[tokio::test]
+#[should_panic(expected = "honest members were banned")]
+async fn known_issue_a_client_with_a_later_file_bans_members_for_an_earlier_confirmation() {
+    let mut network = Network::new(Behaviour::Honest).await;
+    let old = network.transaction(0);
+    network.chain.certify(std::slice::from_ref(&old));
+    network.hand_over(4, &[&network.members_know.clone(), &network.ledger_knows.clone()]).await;
+    let options = Options { deadline: std::time::Duration::from_secs(3), ..Options::default() };
+    let client = Client::new(network.epochs[1].fixture.committee.clone(), options).unwrap();
+    // A ban ends the member's stream, and the client opens another later.
+    let most_streams = || {
+        let members = network.epochs[1].members.iter();
+        members.map(|it| it.streams_opened.load(std::sync::atomic::Ordering::SeqCst)).max()
+    };
+    confirmed(client.submit(network.transaction(1)).await);
+    assert_eq!(most_streams(), Some(1));
+    _ = client.submit(old).await;
+    assert_eq!(most_streams(), Some(1), "honest members were banned");
+}
