@@ -55,8 +55,9 @@ pub(crate) struct OnContract {
 
 impl Client {
     /// Checks a proof, and returns its position. With the stand-in ledger, and for any
-    /// pre-confirmation, that is done offline. On Ethereum it asks [the node](crate::Options::ethereum),
-    /// and fails with [`Code::CatchingUp`] if the round or slot is not final there.
+    /// pre-confirmation, that is done offline, unless the key of the ledger is too new to be known.
+    /// On Ethereum it asks [the node](crate::Options::ethereum), and fails with [`Code::CatchingUp`]
+    /// if the round or slot is not final there.
     pub async fn verify_inclusion(&self, inclusion: &Inclusion) -> Result<Position, Error> {
         let known = self.committees();
         match (inclusion, inclusion.round()) {
@@ -71,14 +72,15 @@ impl Client {
                 Ok(inclusion
                     .verify_on_chain(&known, &self.final_digest(round.header.round).await?)?)
             }
-            _ => Ok(inclusion.verify_with(&known)?),
+            _ => self.with_ledger_keys(|| inclusion.verify_with(&self.committees())).await,
         }
     }
 
     /// The same for a round.
     pub async fn verify_round(&self, round: &FinalRound) -> Result<(), Error> {
         if !self.is_on_ethereum() {
-            return Ok(round.verify(&self.network.certificates.newest())?);
+            let verify = || round.verify(&self.network.certificates.newest());
+            return self.with_ledger_keys(verify).await;
         }
         Ok(round
             .verify_on_chain(self.committee(), &self.final_digest(round.header.round).await?)?)

@@ -75,13 +75,14 @@ impl Client {
         let (id, forced) = match response.outcome.ok_or(Error::UNRELATED_PROOF)? {
             force_response::Outcome::Receipt(bytes) => {
                 let receipt = ForcedReceipt::from_bytes(bytes)?;
-                receipt.verify(&self.network.certificates.newest())?;
+                self.with_ledger_keys(|| receipt.verify(&self.network.certificates.newest()))
+                    .await?;
                 (receipt.id, Forced::Accepted(receipt))
             }
             force_response::Outcome::SettlementProof(bytes) => {
                 let proof = SettlementProof::from_bytes(bytes)?;
                 self.catch_up_with_ledger(&proof.header).await?;
-                proof.verify_with(&self.committees())?;
+                self.with_ledger_keys(|| proof.verify_with(&self.committees())).await?;
                 (proof.id, Forced::Settled(Box::new(proof)))
             }
         };
@@ -158,6 +159,20 @@ impl Client {
     /// Learns of the epoch of a header that the ledger has shown.
     pub(crate) async fn catch_up_with_ledger(&self, header: &Header) -> Result<(), Error> {
         self.network.catch_up(header.epoch, self.network.roster().ledger_channel.clone()).await
+    }
+
+    /// Verifies again with the ledger's closing proofs, if its key is too new to be known.
+    pub(crate) async fn with_ledger_keys<T: Send>(
+        &self,
+        verify: impl Fn() -> Result<T, larkspur_proof::Error> + Send,
+    ) -> Result<T, Error> {
+        let next = self.network.certificates.newest().epoch() + 1;
+        match verify() {
+            Err(larkspur_proof::Error::UnknownLedgerKey) => {}
+            outcome => return Ok(outcome?),
+        }
+        self.network.catch_up(next, self.network.roster().ledger_channel.clone()).await?;
+        Ok(verify()?)
     }
 
     /// Asks the ledger for its status.

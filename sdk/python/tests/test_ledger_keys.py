@@ -54,3 +54,22 @@ async def test_the_first_file_follows_a_new_key_and_the_newest_takes_only_reanch
         finally:
             operator.stdin.close()
             await operator.wait()
+
+
+@needs_founders
+@needs_stand_in
+async def test_an_idle_client_catches_up_with_more_keys_than_a_signature_carries(own_dev):
+    arguments = own_dev.dir / "larkspur-dev", str(own_dev.ledger_pid), "4"
+    async with asyncio.timeout(TIMEOUT_S), Client(own_dev.committee) as client:
+        held, _ = await settled(client, b"before")
+        operator = await asyncio.create_subprocess_exec(
+            ROOT / "sdk/replace-ledger-key.sh", *arguments, stdin=PIPE, stdout=PIPE
+        )
+        try:
+            assert await operator.stdout.readline() == b"replaced\n"
+            assert client.committee.ledger_key_number == 0
+            [proof] = await client.settle([held])
+            assert (proof.position, client.committee.ledger_key_number) == (held.position, 4)
+        finally:
+            operator.stdin.close()
+            await operator.wait()

@@ -232,7 +232,7 @@ export class Ledger {
     try {
       return verify();
     } catch (error) {
-      if (!(error instanceof ProofError && error.code === "wrong_epoch")) throw error;
+      if (!needsClosingProofs(error)) throw error;
       await this.#epochs.askEveryone(this.#memberUrls());
       return verify();
     }
@@ -420,7 +420,8 @@ export class Ledger {
       const asked = [...heights.subarray(done, done + MAX_SETTLE_HEIGHTS)];
       const answer = await this.#call("not_found", options, async (url, signal) => {
         const body = await readJson(await open(url, `/v1/settlements?heights=${asked}`, signal));
-        const round = await this.#verifiedRound(binary(body, "final_round"), signal);
+        const bytes = binary(body, "final_round");
+        const round = await this.#catchingUp(url, () => this.#verifiedRound(bytes, signal));
         const paths = body.header_paths;
         const fits = Array.isArray(paths) && paths.length >= 1 && paths.length <= asked.length;
         ensure(fits, "malformed", "the answer has no path, or too many");
@@ -653,7 +654,8 @@ export class Ledger {
     const answer = await this.#call(undefined, options, async (url, signal) => {
       const { settled } = await readJson(await open(url, "/v1/status", signal));
       if (!settled) return undefined;
-      return this.#verifiedRound(binary(settled as Json, "final_round"), signal);
+      const bytes = binary(settled as Json, "final_round");
+      return this.#catchingUp(url, () => this.#verifiedRound(bytes, signal));
     });
     if (answer.status === "answered") return answer.value;
     throw answer.refusal;
@@ -717,12 +719,12 @@ export class Ledger {
     return { stage, id, position, bytes };
   }
 
-  /** Verifies again with the ledger's closing proofs, if the epoch is not known. */
+  /** Verifies again with the ledger's closing proofs, if the epoch or its key is not known. */
   async #catchingUp<T>(url: string, verify: () => Promise<T>): Promise<T> {
     try {
       return await verify();
     } catch (error) {
-      if (!(error instanceof ProofError && error.code === "wrong_epoch")) throw error;
+      if (!needsClosingProofs(error)) throw error;
       await this.#epochs.catchUp(url);
       return verify();
     }
@@ -789,4 +791,9 @@ function deadBy(round: FinalRound, transaction: Transaction): Fate {
     status: "dead",
     proof: { id: transaction.id, transaction, round, bytes: new Uint8Array() },
   };
+}
+
+/** Whether a genuine proof would fail so, if it were newer than what the verifier knows. */
+function needsClosingProofs(error: unknown): boolean {
+  return error instanceof ProofError && ["wrong_epoch", "unknown_ledger_key"].includes(error.code);
 }

@@ -53,3 +53,27 @@ test("the first file follows a new key, and the newest takes only re-anchored pr
   const positions = proofs.map((it) => it && sdk.verifySettlementProof(newest, it.bytes).position);
   assert.deepEqual(positions, [held.position, held.position, undefined]);
 });
+
+test("an idle client catches up with more keys than a signature carries", async (t) => {
+  const network = await startNetwork();
+  const committee = sdk.Committee.parse(network.committeeText);
+  const [client, ledger] = [new sdk.Client(committee), new sdk.Ledger(committee)];
+  let stopLedger = () => undefined;
+  t.after(async () => {
+    await stopLedger();
+    await network.stop();
+  });
+  const { preconfirmation } = await client.submit(new sdk.Sender().sign(committee, "before"));
+  await ledger.waitHonoured(preconfirmation);
+
+  const words = [dirname(network.committeePath), network.ledgerPid, 4];
+  const operator = spawn(script, words, { stdio: ["pipe", "pipe", "inherit"] });
+  const exited = once(operator, "exit");
+  stopLedger = () => (operator.stdin.end(), exited);
+  assert.equal(String(await Promise.race([once(operator.stdout, "data"), exited])), "replaced\n");
+
+  assert.equal(ledger.committee.ledgerKeyNumber, 0);
+  const [proof] = await ledger.settle([preconfirmation]);
+  assert.deepEqual(proof.position, preconfirmation.position);
+  assert.equal(ledger.committee.ledgerKeyNumber, 4);
+});

@@ -149,6 +149,23 @@ async fn the_ledger_moves_to_ml_dsa_under_load_and_all_who_have_the_first_file_f
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn an_idle_client_catches_up_with_more_keys_than_a_signature_carries() {
+    let mut stage = Stage::start(committee_of(4)).await;
+    let dir = &stage.cluster.layout().dir().to_owned();
+    let idle = Client::new(stage.cluster.committee().clone(), Options::default()).unwrap();
+    idle.ledger_status().await.unwrap();
+    for number in 1..=4 {
+        let key = new_key(dir, "ml-dsa-65", &format!("{number}.key")).await;
+        restart_with(&mut stage, &format!("{number}.key")).await;
+        retire_earlier_keys(dir, &key).await;
+        assert_served(&stage, &stage.client, number).await;
+    }
+    let round = idle.ledger_status().await.unwrap().final_round.unwrap();
+    assert_eq!(round.signature.key_number(), 4);
+    stage.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn no_plan_names_a_key_that_the_ledger_does_not_run_with() {
     let mut stage = Stage::start(committee_of(4)).await;
     let dir = &stage.cluster.layout().dir().to_owned();

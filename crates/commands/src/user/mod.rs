@@ -72,6 +72,10 @@ pub fn explain(error: Error) -> Failure {
             Failure::new(Exit::Failed, error)
                 .advise("pass --committee with the network's first file")
         }
+        Error::FalseProof(error @ larkspur_proof::Error::UnknownLedgerKey) => {
+            Failure::new(Exit::Failed, error)
+                .advise("it needs a newer committee file: get one with `larkspur epoch fetch`")
+        }
         Error::FalseProof(error) => {
             Failure::new(Exit::Invalid, anyhow!("a proof is false: {error}"))
                 .advise("check that the committee file is this network's current one")

@@ -20,6 +20,9 @@ from .v1.epochs_pb2 import ClosingsRequest, ClosingsResponse
 
 T = TypeVar("T")
 
+# What a genuine proof fails with, if it is newer than what the verifier knows.
+NEEDS_CLOSING_PROOFS = ("wrong_epoch", "unknown_ledger_key")
+
 # For one page of closing proofs.
 _TIMEOUT_S = 3.0
 # How long a new client waits for the ledger's closing proofs, before it relies on pinned members.
@@ -77,11 +80,11 @@ class CatchUp:
             suspicion.set()
 
     async def verified(self, source: Server, verify: Callable[[bytes], T], data: bytes) -> T:
-        """Verifies what `source` has shown, with its closing proofs if the epoch is unknown."""
+        """Verifies what `source` has shown, with its closing proofs if an epoch or key is new."""
         try:
             return verify(data)
         except Invalid as error:
-            if error.code != "wrong_epoch":
+            if error.code not in NEEDS_CLOSING_PROOFS:
                 raise
         await self.learn_from(source)
         return verify(data)

@@ -11,7 +11,7 @@ from typing import Any, Self, TypeVar
 
 from ._arguments import expect, expect_key, expect_seconds, expect_transaction
 from ._bulk import BulkSubmission
-from ._catch_up import CatchUp
+from ._catch_up import NEEDS_CLOSING_PROOFS, CatchUp
 from ._chain import Batch, CertificateKind, CertifiedHeader, Preconfirmation
 from ._committee import Committee
 from ._encoding import U64_MAX, Path, Position, decode, decode_path
@@ -523,7 +523,7 @@ class Client:
         try:
             return verify(proof)
         except Invalid as flaw:
-            if flaw.code != "wrong_epoch":
+            if flaw.code not in NEEDS_CLOSING_PROOFS:
                 raise
         await self.refresh_committees()
         return verify(proof)
@@ -532,7 +532,8 @@ class Client:
         return await self._node.digest(claimed.round) if self._node else None
 
     async def _verified_round(self, data: bytes) -> FinalRound:
-        return self.verifier.final_round(data, await self._digest(decode(data, FinalRound.read)))
+        digest = await self._digest(decode(data, FinalRound.read))
+        return await self._from_ledger(lambda it: self.verifier.final_round(it, digest), data)
 
     def _require_finality(self) -> None:
         """Raises `needs_chain` before any call, whose failure would be tried again."""
@@ -553,7 +554,7 @@ class Client:
         )
         with as_refusal():
             proof = (
-                self.verifier.forced_receipt(response.receipt)
+                await self._from_ledger(self.verifier.forced_receipt, response.receipt)
                 if response.receipt
                 else await self._from_ledger(
                     self.verifier.settlement_proof, response.settlement_proof
@@ -623,9 +624,13 @@ class Client:
                 verify = partial(self.verifier.settlement_proof, round_digest=digest)
                 return await self._from_ledger(verify, data)
             case "forced_proof":
-                return await self.verify(response.forced_proof)
+                data = response.forced_proof
+                digest = await self._digest(decode(data, ForcedProof.read).round)
+                return await self._from_ledger(
+                    lambda it: self.verifier.forced_proof(it, digest), data
+                )
             case "receipt":
-                return self.verifier.forced_receipt(response.receipt)
+                return await self._from_ledger(self.verifier.forced_receipt, response.receipt)
             case "preconfirmation":
                 data = response.preconfirmation
                 posted = await self._from_ledger(self.verifier.preconfirmation, data)
