@@ -16,7 +16,7 @@ The ranges overlap, and the fixes cost 8% more CPU. The raw reports of those run
 and the only measurements of the SDKs, followers and ports. So they are below, as the page had them. Their raw reports stay in `docs/performance/`.
 
 Latency runs from the moment a transaction was due until its client has verified the pre-confirmation. Load is open-loop, every signature is checked, every disk is synced, and settlement is running.
-No finished run of a series is left out. Except in the first section, every figure predates the fixes in [the list of bugs](README.md#bugs).
+No finished run of a series is left out. Except in the first section, every figure predates the fixes in [the list of bugs](BUGS.md).
 
 ## What the fixes cost
 
