@@ -5,9 +5,9 @@ import time
 from contextlib import aclosing
 
 import test_byzantine
-from test_byzantine import LOG, feeds, submits
+from test_byzantine import LOG, PROOF, feeds, silent, submits
 
-from larkspur import SenderKey
+from larkspur import Refusal, SenderKey
 from larkspur._copies import CopyBudget
 
 connect, client_class = test_byzantine.connect, test_byzantine.client_class
@@ -30,6 +30,23 @@ async def test_a_stream_whose_uplink_pauses_does_not_send_its_whole_backlog_agai
     while not outcomes[0].done():
         assert len(received) <= 2 * backlog, "it fills a half-full link with its own copies"
         await asyncio.sleep(0.02)
+
+
+async def test_a_call_that_is_lost_in_a_pause_does_not_release_a_streams_backlog(connect):
+    client, asked = await connect(*[silent()] * 4, hedge_after_s=600, deadline_s=600), []
+    for member in client._members.streams:
+        member.send = asked.append
+    stream = client.stream(SenderKey.generate())
+    for _ in range(300):
+        await stream.send(stream.sign(b""))
+    asked[0].on_silence(asked[0])
+    probes = asked[300:]
+    for attempt in reversed(probes):
+        attempt.answer(attempt, Refusal("unreachable", "the stream ended"))
+    again = asked[364:]
+    assert (len(probes), len(again)) == (64, 64)
+    again[0].answer(again[0], PROOF)
+    assert len(asked) == 300 + 64 + 300
 
 
 async def test_submissions_whose_uplink_pauses_are_not_copied_to_every_member(connect):

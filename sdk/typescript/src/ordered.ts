@@ -87,7 +87,7 @@ export class OrderedStream {
   #url: string | undefined;
   /** Whether `#url` has refused one, so that it would refuse all later ones too. */
   #hasGap = false;
-  /** Whether it left the last member for being silent or late, and not for a refusal. */
+  /** Whether it left the last member for being silent or late, or while it was probing. */
   #isHedging = false;
   /** Whether `#url` has confirmed nothing since then. It may be as silent as the last. */
   #isProbing = false;
@@ -231,7 +231,8 @@ export class OrderedStream {
   }
 
   #leave(url: string, why: "refused" | "suspect"): void {
-    this.#isHedging = this.#isProbing = why === "suspect";
+    // Only a confirmation shows that the link works. A call that stays silent ends as a refusal.
+    this.#isHedging = this.#isProbing = why === "suspect" || this.#isProbing;
     this.#rest(url, why === "suspect" ? this.#carrier.members.hedgeAfterMs : 0);
     this.#carrier.members.demote(url);
     if (++this.#leaves >= this.#carrier.members.weakQuorum) this.#carrier.members.onTrouble();

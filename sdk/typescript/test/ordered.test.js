@@ -128,10 +128,11 @@ test("silence ends at the timeout, and nobody is said to have taken anything", a
   assert.deepEqual(outcomes.map(said), [unknown, unknown, "refused out_of_order", unknown]);
 });
 
-test("a stream is not slowed by the refusal of a copy that it has left behind", async () => {
+/** A stream of 300 transactions, whose calls the test answers by hand. */
+function answeredByHand() {
   const asked = [];
-  const call = () => ({
-    result: new Promise((confirm, refuse) => asked.push({ confirm, refuse })),
+  const call = (_url, _transaction, fallSilent) => ({
+    result: new Promise((confirm, refuse) => asked.push({ confirm, refuse, fallSilent })),
     cancel() {},
   });
   const nextAsked = async () => {
@@ -145,12 +146,19 @@ test("a stream is not slowed by the refusal of a copy that it has left behind", 
     hedgeAfterMs: 30_000,
     demote() {},
     onConfirmed() {},
+    onTrouble() {},
+    mayCopy: () => true,
   };
   const slots = { tryAcquire: () => true, release() {} };
   const limits = { maxInFlight: 1000, keepsOrder: () => true };
   const carrier = { committee: committees.of_4, members, slots, call, ...limits };
   const stream = new OrderedStream(carrier, sender, 30_000);
   const outcomes = Array.from({ length: 300 }, () => stream.submit(stream.sign("")));
+  return { members, nextAsked, outcomes };
+}
+
+test("a stream is not slowed by the refusal of a copy that it has left behind", async () => {
+  const { nextAsked, outcomes } = answeredByHand();
   const first = await nextAsked();
   first[0].refuse(new Refusal("overloaded", ""));
   const window = await nextAsked();
@@ -159,6 +167,20 @@ test("a stream is not slowed by the refusal of a copy that it has left behind", 
   const next = await nextAsked();
   assert.deepEqual([window.length, next.length], [150, 150]);
   for (const { confirm } of next) confirm(proof);
+  await Promise.all(outcomes);
+});
+
+test("a call that is lost in a pause does not release a stream's backlog", async () => {
+  const { members, nextAsked, outcomes } = answeredByHand();
+  members.urls.push("b");
+  (await nextAsked())[0].fallSilent();
+  const probes = await nextAsked();
+  members.urls = ["c"];
+  for (const { refuse } of probes) refuse(new Refusal("unreachable", ""));
+  const again = await nextAsked();
+  for (const { confirm } of again) confirm(proof);
+  assert.deepEqual([probes.length, again.length], [64, 64]);
+  for (const { confirm } of await nextAsked()) confirm(proof);
   await Promise.all(outcomes);
 });
 

@@ -81,7 +81,7 @@ class OrderedStream:
         self._member: int | None = None
         # Whether `_member` has refused one, so that it would refuse all later ones too.
         self._has_gap = False
-        # Whether it left the last member for being silent or late, and not for a refusal.
+        # Whether it left the last member for being silent or late, or while it was probing.
         self._is_hedging = False
         # Whether `_member` has confirmed nothing since then. It may be as silent as the last.
         self._is_probing = False
@@ -202,7 +202,8 @@ class OrderedStream:
 
     def _leave(self, is_suspect: bool) -> None:
         assert self._member is not None
-        self._is_hedging = self._is_probing = is_suspect
+        # Only a confirmation shows that the link works. A call that stays silent ends as a refusal.
+        self._is_hedging = self._is_probing = is_suspect or self._is_probing
         self._rest(self._member, _TICK_S)
         self._unsent.extendleft(reversed(self._sent))
         self._sent.clear()
