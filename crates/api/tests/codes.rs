@@ -15,7 +15,7 @@ people, and do change. Treat a code that you do not know as `internal`.
 **A refusal means "not taken here", never "not sequenced".** Another member may have the same
 transaction, and a faulty member may refuse falsely. Sending the same bytes again is always safe.
 **No code says that a transaction is dead.** Whoever has seen its bytes can force it, even after members
-call it `expired`. Before you sign a replacement, ask for [its fate](api.md#may-i-sign-a-replacement).
+call it `expired`. Before you sign a replacement, ask for [its fate](concepts.md#may-i-sign-a-replacement).
 
 | where | the code is in |
 |---|---|

@@ -57,6 +57,6 @@ test("the guide's code runs against the packed SDK", needsStandIn, async (t) => 
     assert.ok(stdout.includes(`${line} ${position}`), `${line} is not in:\n${stdout}`);
   }
   assert.match(stdout, /^forced: settled at \d+:0$/m);
-  assert.match(stdout, /^1000 orders confirmed$/m);
+  assert.match(stdout, /^1000 bids confirmed$/m);
   assert.match(stdout, /^no conflict$/m);
 });
