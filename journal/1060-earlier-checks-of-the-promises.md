@@ -28,7 +28,7 @@ These were listed from the documents, independently of the code. The results are
 | D86 | Held in part: the ledger, a follower and the commands followed 14 changes in `epochs`. No rival closing proof was made. |
 | D87 | **Not checked**: the fault player passes only valid settings and payloads. |
 | D88 | **Not checked**: the fault player has no such episodes. |
-| D89 | None from outside. [On Ethereum, some rows above weaken](../docs/operate/ethereum.md#what-each-ledger-promises). |
+| D89 | None from outside. [On Ethereum, some rows above weaken](../docs/spec/ethereum.md#what-each-ledger-promises). |
 
 ### Epochs, archives and Ethereum
 
@@ -65,7 +65,7 @@ Those documents also change what earlier rows mean:
 | D42, D43 | **Weaker** on a ledger that prunes: a transaction that expired before its retention can be neither found by id nor proved dead. |
 | D47 | `ledger restore` makes directories for a key that exists. |
 | D53 | A filling disk prunes before the retention, and archives that lag delay pruning without bound. With the default lifetime, 256 settled batches always stay. |
-| B8, D4, D22, D36, D38, D41 to D43, D45 | [**Weaker** or different on Ethereum](../docs/operate/ethereum.md#what-each-ledger-promises). |
+| B8, D4, D22, D36, D38, D41 to D43, D45 | [**Weaker** or different on Ethereum](../docs/spec/ethereum.md#what-each-ledger-promises). |
 
 ## The latest results
 

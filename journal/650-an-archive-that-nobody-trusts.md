@@ -45,7 +45,7 @@ The library also does not sync a directory unless asked, hashes a signed payload
 
 ## What we measured, and guessed wrong
 
-[The manual](../docs/operate/archive.md#speed-and-size) has the figures. The first three runs on SeaweedFS wrote only 78 to 81 MB/s, below the 95 that we need. The server's log showed that it
+[The figures](#the-figures) are below. The first three runs on SeaweedFS wrote only 78 to 81 MB/s, below the 95 that we need. The server's log showed that it
 stalls for 10 s while it makes a new bucket's volumes. A second run on the same server gave 218 MB/s where the first gave 34. Nothing in our code changed.
 
 `verify` checks every certificate, though the last of a chain would prove the headers. Readers pass those certificates on, so an archive with a bad one is not whole. That costs 2 ms of one core for each batch.
@@ -55,3 +55,25 @@ It was 10 s behind after the server had been paused for 10 s, and level 2 s late
 A new follower then took 3.6 s to read those 77 MB, which is 55,000 transactions a second, on a busy machine. We want 500,000, and have not looked for the limit. The reader alone gives 940,000 from that server.
 
 The first `--read-archive` stopped a few batches short of the archive's end, for good. `try_buffered` passes on a stream's failure, here the missing next chunk, ahead of the items still being checked.
+
+## The figures
+
+At 250,000 transactions a second the log grows by 95 MB/s. These are MB/s of such batches, from 31 members, as the range of three runs:
+
+| store | write | read back | read, with data checked | verify |
+|---|---|---|---|---|
+| A directory, synced; reads came from the page cache | 1,861 to 2,032 | 1,086 to 1,741 | 633 to 698 | 581 to 611 |
+| SeaweedFS 4.18 on loopback | 235 to 306 | 489 to 616 | 358 to 412 | 312 to 345 |
+
+They are from `cargo bench -p larkspur-archive --profile dev -- URL`, on three cores of an AMD EPYC that the server shared. `crates/archive/test-s3.sh COMMAND` starts that server.
+Its first writes to a new bucket stall for 10 s, which the table leaves out. With nearly empty batches the certificates set the pace, and `verify` checks 1,500 batches a second.
+
+`tools/bench-archive BINARY RATE SECONDS [URL]` archives a load from four members, and then times an empty follower that reads it. These are three runs of a release build on 32 cores, with the nodes' own data in memory.
+The committee confirmed less than the 250,000 and 500,000 a second that were offered.
+
+| store | confirmed a second | seconds behind the clock | the new follower reads, a second |
+|---|---|---|---|
+| SeaweedFS on loopback, for 30 s | 163,000 to 198,000 | 5 at most, then 0 to 1 | 1.2 to 1.5 million |
+| A directory, for 14 s | 166,000 to 222,000 | 5 at most, then 0 to 2 | 1.2 to 1.8 million |
+
+`tools/archive-faults.py` plays faults of an S3 archive under load, and then restores the ledger from it.

@@ -1,7 +1,17 @@
 //! A debug line four times a second, which shows how far each stage has got and where work waits.
 //!
-//! Metrics are scraped too seldom to explain a stall of half a second. `docs/operate/monitoring.md`
-//! lists the fields.
+//! Metrics are scraped too seldom to explain a stall of half a second.
+//!
+//! | field | meaning |
+//! |---|---|
+//! | `heights` | Of the highest QC, and of what is committed, derived, appended and certified. |
+//! | `submitted`, `received` | Transactions since the last line, from clients and in peers' bundles. |
+//! | `fetched`, `in_batches` | Those in bundles and in batches that the member had to ask for. |
+//! | `certified` | Those that were certified. |
+//! | `lane`, `lane_share`, `window`, `queue_ms` | The state of flow control. |
+//! | `own_queues_ms` | The waits for signature checks, for deriving and indexing, and for the disk. |
+//! | `block_ms`, `deadline_ms` | The interval between blocks, and the time that a leader is allowed. |
+//! | `busy_ms`, `longest_ms` | The sum and the longest of the work of each `Stage`, in order. |
 
 use std::time::{Duration, Instant};
 
