@@ -7,7 +7,7 @@ An adopter found no sizing for 250,000 a second, figures that disagreed with the
 
 ## What we did
 
-They now have 12,600 words, in the same files. We listed each page's reasons, limits, warnings and upgrade steps, and kept those that an operator acts on.
+They now have under 13,000 words, in the same files. We listed each page's reasons, limits, warnings and upgrade steps, and kept those that an operator acts on.
 
 | what | where it is now |
 |---|---|
@@ -27,5 +27,7 @@ We rejected merging the pages into one, as error messages and alerts link to the
 
 ## How it was checked
 
-With four members on loopback, we followed the set-up and its rehearsal, a follower, an archive, the replacement of a member, a rotation to a remote signer, fewer copies, a new ledger key, ML-DSA, re-anchoring, a new ledger disk, a restore, a lost machine and a restart.
-We did not run the steps for systemd, S3, Ethereum, `--disown-once` or an upgrade of the protocol, whose commands did not change.
+With four members on loopback, we followed the set-up and its rehearsal, a follower, an archive, the replacement of a member, a rotation to a remote signer, fewer copies, a new ledger key, ML-DSA, re-anchoring, a new ledger disk, a restore, a lost machine and a restart. We also ran a mirror, keys from a command, SIGUSR1, an old copy of the ledger, an archive's repair, and the local Ethereum chain.
+We did not run the steps for systemd, S3, a real chain, a bad sector, abandoning a ledger's copy or an upgrade of the protocol, whose commands did not change.
+
+A second reading against the old pages found about 20 warnings and conditions that the first cut had lost, such as to leave `--mirror` out with only one disk. They are back.
