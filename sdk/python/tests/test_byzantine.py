@@ -110,6 +110,13 @@ def finds(proof):
     return looks_up(member_pb2.LookupResponse(preconfirmation=proof.encoded))
 
 
+async def pause(seconds):
+    """In short steps, so that a stall of this process counts for as little as it does in a feed."""
+    steps = max(round(seconds / 0.05), 1)
+    for _ in range(steps):
+        await asyncio.sleep(seconds / steps)
+
+
 def feeds(by_height, every_s=0):
     async def follow(request, context):
         request = common_pb2.FollowRequest.FromString(request)
@@ -118,7 +125,7 @@ def feeds(by_height, every_s=0):
             await context.abort(grpc.StatusCode.OUT_OF_RANGE, "", (("larkspur-code", "pruned"),))
         for height, data in by_height.items():
             if height >= start:
-                await asyncio.sleep(every_s)
+                await pause(every_s)
                 yield common_pb2.FollowResponse(**{field: data}).SerializeToString()
         await asyncio.Future()
 
