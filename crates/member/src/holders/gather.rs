@@ -3,6 +3,9 @@
 //! Parts do not name their holders, so everyone is asked which it has. Those that answer first are near
 //! and have room, and each is then asked for some of what is missing. A part is asked for again only if
 //! its holder is late, so it usually crosses the network once.
+//!
+//! Faulty holders can be the first to answer, and fail one after another. So once a batch is overdue, every
+//! holder is kept busy, as in BitTorrent's endgame. The delay then does not grow with their number.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -16,7 +19,7 @@ use futures::{
     stream::{self, BoxStream, SelectAll},
 };
 use larkspur_api::{Code, Refusal};
-use larkspur_chain::{PartialBatch, WholePart};
+use larkspur_chain::{Load, PartialBatch, WholePart};
 use larkspur_proof::{Batch, Height};
 use parking_lot::Mutex;
 use tokio::{
@@ -27,6 +30,8 @@ use tokio::{
 /// How long a holder has for a request at first, and how much longer for each MiB that it has delivered.
 const ANSWER_TIME: Duration = Duration::from_millis(400);
 const TIME_PER_MIB: Duration = Duration::from_millis(100);
+/// From then on, a batch that a holder has failed is asked of all the others at once.
+const HEDGE_AFTER: Duration = ANSWER_TIME.saturating_mul(2);
 /// How long it has to say which parts it has. It may first have to store the batch itself.
 const QUERY_TIME: Duration = Duration::from_secs(2);
 /// For this long, a holder that was late or false is asked only once a batch has waited [`ANSWER_TIME`].
@@ -91,6 +96,8 @@ struct Gathering<'a> {
     parts_per_request: usize,
     /// How long the next holder has. It grows whenever one is late, as this member's own link may be full.
     patience: Duration,
+    /// Whether a holder has been late, or false.
+    has_failed: bool,
     /// In the order in which they came, but a holder that is late goes last.
     offers: Vec<Offer>,
     open_queries: usize,
@@ -111,15 +118,20 @@ pub async fn gather(
         parts_per_request: missing.len().div_ceil(SHARES),
         missing,
         patience: ANSWER_TIME,
+        has_failed: false,
         offers: Vec::new(),
         open_queries: 0,
         answers: SelectAll::new(),
     };
     gathering.query(linked);
-    let slow_at = Instant::now() + ANSWER_TIME;
+    let [slow_at, hedge_at] = [ANSWER_TIME, HEDGE_AFTER].map(|it| Instant::now() + it);
     while !gathering.missing.is_empty() {
-        let is_slow = Instant::now() >= slow_at;
+        let now = Instant::now();
         gathering.pass_over_the_late();
+        let (is_slow, is_hedging) = (now >= slow_at, now >= hedge_at && gathering.has_failed);
+        if is_hedging {
+            gathering.query(std::mem::take(&mut others));
+        }
         if (is_slow || gathering.open_queries == 0) && !gathering.is_all_offered(|it| !it.was_late)
         {
             gathering.query(std::mem::take(&mut others));
@@ -128,8 +140,11 @@ pub async fn gather(
             }
         }
         gathering.ask(is_slow);
+        if is_hedging {
+            gathering.hedge();
+        }
         let deadlines = gathering.awaited().map(|it| it.deadline);
-        let wake_at = deadlines.chain((!is_slow).then_some(slow_at)).min();
+        let wake_at = deadlines.chain([slow_at, hedge_at].into_iter().filter(|&it| it > now)).min();
         let parts = gathering.next_parts(wake_at).await;
         if !parts.is_empty() {
             batch = gathering.fill(batch, parts).await?;
@@ -164,6 +179,7 @@ impl Gathering<'_> {
         let is_late = |it: &mut Offer| !it.asked.is_empty() && it.deadline <= Instant::now();
         for offer in Vec::from_iter(self.offers.extract_if(.., is_late)) {
             self.patience += ANSWER_TIME / SHARES as u32;
+            self.has_failed = true;
             self.demotions.add(&*self.holders[offer.holder]);
             self.offers.push(Offer { asked: BTreeSet::new(), was_late: true, ..offer });
         }
@@ -173,21 +189,47 @@ impl Gathering<'_> {
     fn ask(&mut self, is_slow: bool) {
         let mut unasked = self.missing.clone();
         self.awaited().flat_map(|it| &it.asked).for_each(|number| _ = unasked.remove(number));
-        let is_demoted = |offer: &Offer| self.demotions.has(&*self.holders[offer.holder]);
-        let mut idle = Vec::from_iter(self.offers.iter_mut().filter(|it| it.asked.is_empty()));
-        idle.retain(|offer| is_slow || !is_demoted(offer));
-        idle.sort_by_key(|offer| is_demoted(offer));
-        for offer in idle {
-            let numbers = offer.numbers.intersection(&unasked).take(self.parts_per_request);
-            let (numbers, place) = (Vec::from_iter(numbers.copied()), offer.holder);
-            if !numbers.is_empty() {
-                offer.asked = numbers.iter().copied().collect();
-                offer.deadline = Instant::now() + self.patience;
-                unasked.retain(|number| !offer.asked.contains(number));
-                let parts = self.holders[place].parts(self.height, numbers);
-                self.answers.push(parts.map(move |part| Answer::Part(place, part)).boxed());
+        let is_demoted = |&at: &usize| self.demotions.has(&*self.holders[self.offers[at].holder]);
+        let (demoted, prompt): (Vec<_>, Vec<_>) = self.idle().partition(is_demoted);
+        for at in prompt.into_iter().chain(demoted.into_iter().filter(|_| is_slow)) {
+            let numbers = self.offers[at].numbers.intersection(&unasked);
+            let numbers = Vec::from_iter(numbers.take(self.parts_per_request).copied());
+            numbers.iter().for_each(|number| _ = unasked.remove(number));
+            self.request(at, numbers);
+        }
+    }
+
+    /// Gives each holder that is still idle, and has not been late, the part that fewest are asked for.
+    /// One part at a time adds little to a link that is merely full.
+    fn hedge(&mut self) {
+        let mut requests = BTreeMap::<u32, usize>::new();
+        self.awaited()
+            .flat_map(|it| &it.asked)
+            .for_each(|&it| *requests.entry(it).or_default() += 1);
+        for at in Vec::from_iter(self.idle().filter(|&at| !self.offers[at].was_late)) {
+            // From the end, which a holder that is only slow sends last.
+            let numbers =
+                self.offers[at].numbers.iter().rev().filter(|it| self.missing.contains(it));
+            if let Some(&number) = numbers.min_by_key(|it| requests.get(it)) {
+                *requests.entry(number).or_default() += 1;
+                self.request(at, vec![number]);
             }
         }
+    }
+
+    /// The places of the offers that have no request open.
+    fn idle(&self) -> impl Iterator<Item = usize> {
+        (0..self.offers.len()).filter(|&at| self.offers[at].asked.is_empty())
+    }
+
+    fn request(&mut self, at: usize, numbers: Vec<u32>) {
+        if numbers.is_empty() {
+            return;
+        }
+        let (offer, deadline) = (&mut self.offers[at], Instant::now() + self.patience);
+        (offer.asked, offer.deadline) = (numbers.iter().copied().collect(), deadline);
+        let (place, parts) = (offer.holder, self.holders[offer.holder].parts(self.height, numbers));
+        self.answers.push(parts.map(move |part| Answer::Part(place, part)).boxed());
     }
 
     /// Waits for an answer, or until `wake_at`. Notes the offers that have come, and returns the parts.
@@ -215,12 +257,22 @@ impl Gathering<'_> {
                 Answer::Part(holder, part) if self.missing.contains(&part.number) => {
                     parts.push((holder, part));
                 }
-                Answer::Part(..) => {}
+                Answer::Part(holder, copy) => self.note_delivery(holder, &copy),
             }
             let has_room = parts.len() < PARTS_PER_JOB;
             next = has_room.then(|| self.answers.next().now_or_never()).flatten().flatten();
         }
         parts
+    }
+
+    /// A request stays open until its own holder has answered, so that copies cannot pile up on the link.
+    fn note_delivery(&mut self, holder: usize, part: &WholePart) {
+        if let Some(offer) = self.offers.iter_mut().find(|it| it.holder == holder)
+            && offer.asked.remove(&part.number)
+        {
+            let bytes = part.transactions.len().min(Load::BUNDLE_LIMIT.bytes);
+            offer.deadline += TIME_PER_MIB.mul_f64(bytes as f64 / f64::from(1 << 20));
+        }
     }
 
     /// A holder that sends a false part is not asked again for this batch.
@@ -239,16 +291,12 @@ impl Gathering<'_> {
         self.offers.iter_mut().for_each(|offer| offer.deadline += began.elapsed());
         for ((holder, part), is_true) in checked {
             if !is_true {
+                self.has_failed = true;
                 self.demotions.add(&*self.holders[holder]);
                 self.offers.retain(|offer| offer.holder != holder);
-            } else if self.missing.remove(&part.number) {
-                let earned =
-                    TIME_PER_MIB.mul_f64(part.transactions.len() as f64 / f64::from(1 << 20));
-                for offer in &mut self.offers {
-                    if offer.asked.remove(&part.number) && offer.holder == holder {
-                        offer.deadline += earned;
-                    }
-                }
+            } else {
+                self.missing.remove(&part.number);
+                self.note_delivery(holder, &part);
             }
         }
         Ok(batch)

@@ -22,6 +22,9 @@ use crate::links::{Frame, Queue};
 /// A request is forgotten after this long. Until then its answers are expected, even if another source
 /// has been quicker, so that an honest peer is not charged for them.
 const REQUEST_LIFETIME: Duration = Duration::from_secs(30);
+/// Beyond this many to one peer, the oldest is forgotten. A silent peer would otherwise have one for each
+/// batch of a backlog. It is about twice what can be awaited at once.
+const MAX_OPEN: usize = 512;
 
 /// What is still to come in answer to a request.
 enum Awaited {
@@ -83,11 +86,10 @@ fn next(heights: &mut Range<Height>, height: Height) -> bool {
 struct Request {
     awaited: Awaited,
     answers: mpsc::Sender<Message>,
-    asked: Instant,
+    forgotten_at: Instant,
 }
 
-/// The requests that are under way on one epoch's links. Their number is bounded, as only so many batches
-/// are fetched at once, and each fetch asks a peer again only when it has answered or been silent a while.
+/// The requests that are under way on one epoch's links.
 #[derive(Default)]
 pub struct LinkRequests {
     /// By member number, as is the next.
@@ -148,9 +150,13 @@ impl Peer {
         let (answers, mut received) = mpsc::channel(count.max(1));
         let mut open = self.0.open[self.1.index()].lock();
         // A peer may drop a request (F4). One that is given up must not take the answers to this one.
-        let is_replaced = |it: &Request| it.answers.is_closed() && it.awaited.overlaps(&awaited);
-        open.retain(|it| it.asked.elapsed() < REQUEST_LIFETIME && !is_replaced(it));
-        open.push(Request { awaited, answers, asked: Instant::now() });
+        let is_replaced = |it: &Request| it.awaited.overlaps(&awaited) && it.answers.is_closed();
+        let asked = Instant::now();
+        open.retain(|it| asked < it.forgotten_at && !is_replaced(it));
+        if open.len() == MAX_OPEN {
+            open.remove(0);
+        }
+        open.push(Request { awaited, answers, forgotten_at: asked + REQUEST_LIFETIME });
         self.0.queues[self.1.index()].push(Frame::of(request));
         stream::poll_fn(move |context| received.poll_recv(context)).boxed()
     }

@@ -1,4 +1,5 @@
-use larkspur_proof::{MemberId, fixtures::Fixture};
+use larkspur_chain::WholePart;
+use larkspur_proof::{MemberId, Part, fixtures::Fixture};
 use larkspur_protocol::{Event, Message};
 use tokio::time::sleep;
 
@@ -114,4 +115,33 @@ async fn a_request_that_was_dropped_does_not_take_the_answer_to_the_next() {
     let run = ask();
     assert!(links.intercept(from(0, Message::Batch(log[0].clone()))).is_none());
     assert_eq!(run.collect::<Vec<_>>().await, log[..1]);
+}
+
+/// Each would take kilobytes, and time whenever another is made.
+#[tokio::test(start_paused = true)]
+async fn the_requests_that_a_silent_peer_leaves_open_are_bounded() {
+    let links = links(1);
+    (1..=1_000).for_each(|height| drop(Peer(links.clone(), MemberId(0)).held(Height(height))));
+    let is_awaited = |&height: &u64| {
+        links.intercept(from(0, Message::PartsHeld(Height(height), Vec::new()))).is_none()
+    };
+    assert!((1..=1_000).filter(is_awaited).eq(489..=1_000));
+}
+
+/// Its answers that nobody asked for go to the replica, which charges for them (F1).
+#[tokio::test(start_paused = true)]
+async fn a_peer_is_heard_only_once_for_each_part_that_it_was_asked_for() {
+    let links = links(2);
+    let part = |number| WholePart {
+        number,
+        front: Part::new([None].into_iter()),
+        transactions: Default::default(),
+    };
+    let is_taken = |peer, height, number| {
+        links.intercept(from(peer, Message::Part(Height(height), part(number)))).is_none()
+    };
+    let parts = Peer(links.clone(), MemberId(1)).parts(Height(5), vec![2, 3]);
+    assert!(!is_taken(0, 5, 2) && !is_taken(1, 6, 2) && !is_taken(1, 5, u32::MAX));
+    assert!(is_taken(1, 5, 3) && !is_taken(1, 5, 3) && is_taken(1, 5, 2));
+    assert_eq!(parts.collect::<Vec<_>>().await, [part(3), part(2)]);
 }
