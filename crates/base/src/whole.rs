@@ -2,7 +2,11 @@
 //! or a damaged copy. This then fetches the rest, so that posting, feeds and look-ups need not know who
 //! has it. Callers that want the same batch share one fetch.
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
 
 use futures::{
     FutureExt, StreamExt,
@@ -58,15 +62,32 @@ fn first_of(
 
 type Fetching = Shared<oneshot::Receiver<Result<Batch, Refusal>>>;
 
-/// A fetch that is under way, or that has lately brought its batch.
-struct Fetch {
-    height: Height,
-    result: Fetching,
+/// The fetches that are under way, or that have lately brought their batches. A backlog makes thousands.
+#[derive(Default)]
+struct Fetches {
+    /// Turns bound how many are under way for readers, and the poster bounds its own.
+    results: BTreeMap<Height, Fetching>,
+    /// Those that have brought their batches, oldest first: when, and how many bytes.
+    kept: VecDeque<(Height, Instant, usize)>,
+    kept_bytes: usize,
 }
 
-impl Fetch {
-    fn bytes(&self) -> Option<usize> {
-        Some(self.result.peek()?.as_ref().ok()?.as_ref().ok()?.data_bytes())
+impl Fetches {
+    fn keep(&mut self, batch: &Batch) {
+        let bytes = batch.data_bytes();
+        self.kept.push_back((batch.header().height, Instant::now(), bytes));
+        self.kept_bytes += bytes;
+        self.make_room();
+    }
+
+    /// Drops the batches that are old, and the oldest that there is no room for.
+    fn make_room(&mut self) {
+        while let Some((height, _, bytes)) =
+            self.kept.pop_front_if(|it| self.kept_bytes > KEPT_BYTES || it.1.elapsed() >= KEPT_TIME)
+        {
+            self.kept_bytes -= bytes;
+            self.results.remove(&height);
+        }
     }
 }
 
@@ -78,8 +99,7 @@ struct Turn(OwnedSemaphorePermit, Budget);
 pub struct WholeBatches {
     log: Reader,
     holders: Option<Arc<dyn Holders>>,
-    /// Oldest first. Turns bound how many are under way for readers, and the poster bounds its own.
-    fetches: Arc<Mutex<VecDeque<Fetch>>>,
+    fetches: Arc<Mutex<Fetches>>,
     turns: Arc<Semaphore>,
 }
 
@@ -116,7 +136,7 @@ impl WholeBatches {
     /// As [`Self::fetch`], for what can wait: only a few batches at a time, and no faster than `budget`
     /// allows. The link that brings them also brings the live traffic.
     pub async fn fetch_in_turn(&self, height: Height, budget: Budget) -> Result<Batch, Refusal> {
-        let begun = find(&self.fetches.lock(), height);
+        let begun = self.fetches.lock().results.get(&height).cloned();
         if let Some(fetching) = begun {
             return result_of(fetching).await;
         }
@@ -136,15 +156,13 @@ impl WholeBatches {
     }
 
     fn begin(&self, height: Height, turn: Option<Turn>) -> Fetching {
-        let mut fetches = self.fetches.lock();
-        find(&fetches, height).unwrap_or_else(|| {
+        let begin = || {
             let (answer, answered) = oneshot::channel();
-            let result = answered.shared();
-            fetches.push_back(Fetch { height, result: result.clone() });
             // A task of its own, so that a client cannot avoid the cost by hanging up.
             tokio::spawn(self.clone().run(height, turn, answer));
-            result
-        })
+            answered.shared()
+        };
+        self.fetches.lock().results.entry(height).or_insert_with(begin).clone()
     }
 
     async fn run(
@@ -156,11 +174,11 @@ impl WholeBatches {
         let fetched = timeout(FETCH_TIME, self.fetch_now(height)).await;
         let fetched = fetched.unwrap_or_else(|_| Err(Code::Unreachable.into()));
         let (is_kept, bytes) = (fetched.is_ok(), fetched.as_ref().map_or(0, |it| it.1));
-        if !is_kept {
-            forget(&self.fetches, height);
+        match &fetched {
+            Ok((batch, _)) => self.fetches.lock().keep(batch),
+            Err(_) => _ = self.fetches.lock().results.remove(&height),
         }
         _ = answer.send(fetched.map(|it| it.0));
-        self.make_room();
         // The store must be free to close meanwhile.
         let Self { fetches, .. } = { self };
         if let Some(Turn(_permit, budget)) = turn {
@@ -168,21 +186,8 @@ impl WholeBatches {
         }
         if is_kept {
             sleep(KEPT_TIME).await;
-            forget(&fetches, height);
+            fetches.lock().make_room();
         }
-    }
-
-    /// Drops the oldest batches that there is no room for.
-    fn make_room(&self) {
-        let mut fetches = self.fetches.lock();
-        // A result shows only once it has been polled.
-        fetches.iter().for_each(|it| _ = it.result.clone().now_or_never());
-        let mut kept_bytes: usize = fetches.iter().filter_map(Fetch::bytes).sum();
-        fetches.retain(|fetch| {
-            let dropped = fetch.bytes().filter(|_| kept_bytes > KEPT_BYTES);
-            kept_bytes -= dropped.unwrap_or(0);
-            dropped.is_none()
-        });
     }
 
     /// Also says about how many bytes came from others.
@@ -225,14 +230,6 @@ fn read_own(
     }
     let unread = |error| Refusal::new(Code::Internal, format!("batch {height}: {error}"));
     Ok((log.certified_header(height).map_err(unread)?.ok_or(Code::Pruned)?, None))
-}
-
-fn find(fetches: &VecDeque<Fetch>, height: Height) -> Option<Fetching> {
-    fetches.iter().find(|it| it.height == height).map(|it| it.result.clone())
-}
-
-fn forget(fetches: &Mutex<VecDeque<Fetch>>, height: Height) {
-    fetches.lock().retain(|it| it.height != height);
 }
 
 async fn result_of(fetching: Fetching) -> Result<Batch, Refusal> {

@@ -16,6 +16,8 @@ const SLOW_START_ROUND_TRIPS: u32 = 9;
 const QUEUE_DELAY: Duration = Duration::from_millis(50);
 /// The ledger gains on the log if it advances this many times as far.
 const GAIN: f64 = 1.2;
+/// It races if it advances this many times as far, and by this many batches at least.
+const RACE: (f64, f64) = (4.0, 100.0);
 /// After probes have filled the link, the next ones come about this far apart, so that whoever has
 /// won can show progress before they fill it again.
 const PROBE_SPACING: Duration = Duration::from_secs(2);
@@ -39,9 +41,18 @@ impl Progress {
         self.posted.0.saturating_sub(earlier.posted.0) as f64
     }
 
+    fn growth_since(self, earlier: Self) -> f64 {
+        self.certified.0.saturating_sub(earlier.certified.0) as f64
+    }
+
     fn has_gained_since(self, earlier: Self) -> bool {
-        let growth = self.certified.0.saturating_sub(earlier.certified.0) as f64;
-        self.advance_since(earlier) > GAIN * growth
+        self.advance_since(earlier) > GAIN * self.growth_since(earlier)
+    }
+
+    /// Whether somebody is clearing a backlog so fast that a rival who must gather its batches would only
+    /// slow it down. Gathered batches come in waves, so a probe between two is won, and shows nothing.
+    pub(super) fn has_raced_since(self, earlier: Self) -> bool {
+        self.advance_since(earlier) >= (RACE.0 * self.growth_since(earlier)).max(RACE.1)
     }
 }
 
@@ -194,6 +205,19 @@ mod tests {
     fn on_a_link_with_room_a_member_yields_only_to_a_poster_that_gains() {
         assert!(yields(400, 8, 481));
         assert!(!yields(400, 8, 420));
+    }
+
+    #[test]
+    fn only_a_ledger_that_clears_a_real_backlog_races() {
+        let at = |posted, certified| Progress {
+            at: Instant::now(),
+            posted: Height(posted),
+            certified: Height(certified),
+        };
+        let races =
+            |advance, growth: u64| at(advance, 9_000 + growth).has_raced_since(at(0, 9_000));
+        assert!(races(1_000, 250) && !races(999, 250));
+        assert!(races(100, 0) && !races(99, 0));
     }
 
     #[test]

@@ -15,6 +15,7 @@ use larkspur_ledger::poster::{self, Role};
 use larkspur_proof::{fixtures::*, *};
 use larkspur_store::Store;
 use tempfile::TempDir;
+use tokio::sync::watch;
 
 use crate::support::*;
 
@@ -24,7 +25,6 @@ const BATCHES: u64 = 60;
 struct Peers {
     log: Vec<Batch>,
     has_fewer_copies: bool,
-    fetch_time: Duration,
     fetches: AtomicU64,
     /// How many are under way, and the most that ever were.
     open: Arc<[AtomicU64; 2]>,
@@ -40,10 +40,9 @@ impl Batches for Peers {
     fn read(&self, from: Height, _: u32) -> Run {
         self.fetches.fetch_add(1, SeqCst);
         let (batch, open) = (self.log[from.0 as usize - 1].clone(), self.open.clone());
-        let fetch_time = self.fetch_time;
         let answer = async move {
             open[1].fetch_max(open[0].fetch_add(1, SeqCst) + 1, SeqCst);
-            tokio::time::sleep(fetch_time).await;
+            tokio::time::sleep(Duration::from_millis(50)).await;
             open[0].fetch_sub(1, SeqCst);
             Ok(batch)
         };
@@ -63,7 +62,7 @@ fn peers_with(ledger: &TestLedger, batches: u64, has_fewer_copies: bool) -> Peer
         log.append_with(height, entries, |_| ())
     };
     let (log, (fetches, open)) = ((1..=batches).map(batch).collect(), Default::default());
-    Peers { log, has_fewer_copies, fetch_time: Duration::from_millis(50), fetches, open }
+    Peers { log, has_fewer_copies, fetches, open }
 }
 
 /// A member's store, in which the batches of some heights are bare.
@@ -80,8 +79,8 @@ fn store(ledger: &TestLedger, log: &[Batch], is_bare: impl Fn(u64) -> bool) -> (
     (store, dir)
 }
 
-async fn until_all_is_posted(ledger: &TestLedger) {
-    eventually("all is posted", async || ledger.status().await.posted_height == BATCHES).await;
+async fn until_posted(ledger: &TestLedger, height: u64) {
+    eventually("all is posted", async || ledger.status().await.posted_height == height).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -92,31 +91,47 @@ async fn a_member_that_takes_over_fetches_what_it_has_only_bare() {
     let log = WholeBatches::new(store.reader.clone(), peers.clone());
     tokio::select! {
         never = poster::run(ledger.base(), log, Role::Member(MemberId(0))) => match never {},
-        () = until_all_is_posted(&ledger) => {}
+        () = until_posted(&ledger, BATCHES) => {}
     }
     assert_eq!(peers.fetches.load(SeqCst), BATCHES * 4 / 5);
     assert!((9..=48).contains(&peers.open[1].load(SeqCst)), "it reads ahead, within a bound");
 }
 
-/// The backlog is that of 27 s without a ledger, and the poster has a ninth of that time for it. A fetch
-/// takes two round trips across a continent, and the holders' reads.
+/// Peers that answer for a batch only once the poster has asked for the hundredth after it.
+struct DistantPeers {
+    log: Vec<Batch>,
+    highest_asked: watch::Sender<u64>,
+}
+
+impl Holders for DistantPeers {}
+
+impl Batches for DistantPeers {
+    fn read(&self, from: Height, _: u32) -> Run {
+        self.highest_asked.send_modify(|it| *it = from.0.max(*it));
+        // The probe and the first of the turn show how large the batches are.
+        let due = if from.0 <= 2 { 0 } else { (from.0 + 100).min(self.log.len() as u64) };
+        let (batch, mut asked) =
+            (self.log[from.0 as usize - 1].clone(), self.highest_asked.subscribe());
+        stream::once(
+            async move { asked.wait_for(|&it| it >= due).await.map(|_| Ok(batch)).unwrap() },
+        )
+        .boxed()
+    }
+}
+
+/// A fetch takes two round trips across a continent and the holders' reads, or 200 ms. So a hundred at a
+/// time are 500 a second, and the backlog of an outage is posted in a fifteenth of its length.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "the backlog is not posted yet")]
-async fn known_issue_a_backlog_of_partial_batches_is_posted_slowly() {
+async fn a_hundred_batches_of_a_backlog_are_gathered_at_all_times() {
     const BACKLOG: u64 = 840;
     let ledger = TestLedger::with(Fixture::new(4), Duration::from_secs(1));
-    let fetch_time = Duration::from_millis(200);
-    let peers = Arc::new(Peers { fetch_time, ..peers_with(&ledger, BACKLOG, true) });
-    let (store, _dir) = store(&ledger, &peers.log, |_| true);
-    let log = WholeBatches::new(store.reader.clone(), peers.clone());
-    let fetched = async {
-        eventually("posting has begun", async || ledger.status().await.posted_height > 0).await;
-        tokio::time::sleep(Duration::from_secs(3)).await;
-        peers.fetches.load(SeqCst)
-    };
+    let log = peers_with(&ledger, BACKLOG, true).log;
+    let (store, _dir) = store(&ledger, &log, |_| true);
+    let peers = Arc::new(DistantPeers { log, highest_asked: watch::Sender::new(0) });
+    let log = WholeBatches::new(store.reader.clone(), peers);
     tokio::select! {
         never = poster::run(ledger.base(), log, Role::Member(MemberId(0))) => match never {},
-        fetches = fetched => assert!(fetches >= BACKLOG, "the backlog is not posted yet: {fetches}"),
+        () = until_posted(&ledger, BACKLOG) => {}
     }
 }
 
@@ -135,7 +150,7 @@ async fn post_as_assigned(has_fewer_copies: bool, is_bare: fn(u8, u64) -> bool) 
     });
     tokio::select! {
         _ = futures::future::join_all(posters) => unreachable!(),
-        () = until_all_is_posted(&ledger) => {}
+        () = until_posted(&ledger, BATCHES) => {}
     }
     (peers.fetches.load(SeqCst), ledger.metric("declined_assignments_total").await)
 }
