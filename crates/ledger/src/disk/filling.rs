@@ -19,7 +19,7 @@ use larkspur_proof::{Batch, Height};
 use larkspur_store::Writer;
 
 use super::{
-    DiskError,
+    Batches, DiskError,
     recent::{self, Recent},
     restore::next_group,
     stores::{StoreCopy, Stores, records_of},
@@ -114,6 +114,8 @@ pub(super) struct Filler {
     recent: Recent,
     /// The last height whose ids it has added.
     indexed: Cell<Height>,
+    /// Where the store ended when `recent/` was last searched.
+    searched_at: Option<Height>,
 }
 
 impl Filler {
@@ -134,7 +136,7 @@ impl Filler {
         copy.lag.lacks_unsettled.store(unsettled.0 < unsettled.1, SeqCst);
         tracing::warn!(dir = %dir.display(), "copying the other batches while the ledger serves");
         let (recent, indexed) = (Recent::new(&dir), Cell::default());
-        Self { recent, indexed, writers, stores, behind, dir, unsettled }
+        Self { recent, indexed, searched_at: None, writers, stores, behind, dir, unsettled }
     }
 
     /// Returns whether the store has caught up. After a failure it may be called again.
@@ -175,6 +177,17 @@ impl Filler {
             tracing::warn!(%error, "the next start will delete the rest of `recent`");
         }
         Ok(true)
+    }
+
+    /// After a failed step: the batch that it could not read may be intact in `recent/`. The files may be
+    /// large, so they are read only once for each place at which the copying stops.
+    pub(super) fn repair_from_recent(&mut self, batches: &Batches) -> Result<(), DiskError> {
+        let reached = Some(self.stores.0[self.behind].reader.newest());
+        if self.searched_at != reached && self.stores.wanted(1).is_some() {
+            recent::repair_from(&self.dir, batches)?;
+            self.searched_at = reached;
+        }
+        Ok(())
     }
 
     /// The next few batches after `height`, up to `last`. A store cannot pass over one while it is open.

@@ -1,5 +1,5 @@
 //! The folder `recent/`: the second copy of new batches, in a directory whose store is still being
-//! filled (G23b). It is read only if the other directory is lost too.
+//! filled (G23b). It is read only if the other directory has damage, or is lost too.
 //!
 //! A file has batches of one window of heights, and is named after the window's end. Each record is a
 //! length, a CRC-32 and a batch. Every writer makes files of its own, so only a last record can be torn.

@@ -78,7 +78,7 @@ impl Scrubber {
             }
             pause(rest, stopped)
         })?;
-        let mut read_back_to = [posted; 2];
+        let (mut read_back_to, filled) = ([posted; 2], batches.clone());
         scrubber.repeat("ledger-repair", move |stopped| {
             read_back(&batches.stores, &mut read_back_to);
             repair_each_other(&batches, stopped)?;
@@ -90,6 +90,9 @@ impl Scrubber {
                 Ok(false) => pause(Duration::ZERO, stopped),
                 Err(error) => {
                     tracing::error!(%error, "cannot go on copying to the other directory");
+                    if let Err(error) = filler.repair_from_recent(&filled) {
+                        tracing::error!(%error, "cannot repair batches from `recent`");
+                    }
                     pause(FAILURE_PAUSE, stopped)
                 }
             })?;

@@ -1,6 +1,6 @@
 //! A directory that lacks a long history is filled while the ledger serves (G23b).
 
-use std::fs;
+use std::{fs, os::unix::fs::FileExt};
 
 use larkspur_api::Code;
 use larkspur_proof::{fixtures::Log, *};
@@ -54,10 +54,11 @@ impl Stage {
         logs.retain(|it| it.extension().is_some_and(|it| it == "log"));
         logs.sort();
         for path in logs.iter().rev() {
-            let mut bytes = fs::read(path).unwrap();
+            let bytes = fs::read(path).unwrap();
             if let Some(at) = bytes.windows(wanted.len()).position(|it| it == wanted) {
-                bytes[at + wanted.len() - 1] ^= 1;
-                return fs::write(path, bytes).unwrap();
+                let (file, last) =
+                    (fs::File::options().write(true).open(path), at + wanted.len() - 1);
+                return file.unwrap().write_all_at(&[bytes[last] ^ 1], last as u64).unwrap();
             }
         }
         panic!("no log file has it");
@@ -161,4 +162,18 @@ async fn nothing_settles_until_what_was_unsettled_is_in_both_directories() {
     assert_eq!(stage.ledger.close().await.round.header.settled_height, settled);
     fs::remove_file(obstacle).unwrap();
     stage.settle().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn the_copying_takes_a_damaged_batch_from_recent_without_a_restart() {
+    let (mut stage, [lost, other]) = (Stage::new().await, PAIRS[0]);
+    stage.lose(lost);
+    stage.damage(other, 0);
+    stage.ledger.start().unwrap();
+    stage.post().await;
+    stage.settle().await;
+    stage.damage(other, 1);
+    stage.ledger.post(&[&stage.small[0]]).await.unwrap();
+    stage.until_filled(lost).await;
+    stage.assert_settled(0..2).await;
 }
