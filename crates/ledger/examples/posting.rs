@@ -14,8 +14,12 @@ use std::{
 use anyhow::{Context, Result};
 use bytes::{Bytes, BytesMut};
 use clap::Parser;
-use futures::{StreamExt, TryStreamExt, future, stream};
-use larkspur_api::v1::{self, follow_request::From, follow_response::Item};
+use futures::{FutureExt, future::Either};
+use larkspur_api::{
+    Code,
+    stripes::{Message, Stripes},
+    v1::{self, follow_request::From},
+};
 use larkspur_ledger::{
     Config, Service, StandIn,
     poster::{self, Role, Source},
@@ -60,6 +64,12 @@ struct Args {
     /// The posters show no member's token, so they get no assignments and post one at a time
     #[arg(long)]
     anonymous: bool,
+    /// The feed is read over this many connections
+    #[arg(long, default_value_t = 1)]
+    stripes: usize,
+    /// It is read while the batches are posted, and not afterwards. Choose a short round
+    #[arg(long)]
+    follow_at_once: bool,
 }
 
 /// A log made beforehand, which comes to light at the committee's pace.
@@ -147,6 +157,11 @@ async fn main() -> Result<()> {
     };
     let handles = (0..MEMBERS).map(connect).collect::<Result<_, _>>()?;
     let posters = tokio::spawn(run_posters(handles, certified.clone(), args.dead));
+    let following = follow(direct, certified.clone(), args.stripes);
+    let following = match args.follow_at_once {
+        true => Either::Left(tokio::spawn(following).map(|joined| joined?)),
+        false => Either::Right(following),
+    };
     watch(&StandIn::new(&format!("http://{direct}"), fixture.committee.clone())?, &certified)
         .await?;
     posters.abort();
@@ -158,7 +173,7 @@ async fn main() -> Result<()> {
 
     http(admin_address, "POST /stall").await?;
     http(admin_address, "POST /resume").await?;
-    follow(direct, &certified).await?;
+    following.await?;
     drop(stop);
     serving.await??;
     let started = Instant::now();
@@ -206,16 +221,18 @@ async fn watch(ledger: &StandIn, certified: &Certified) -> Result<()> {
     Ok(())
 }
 
-async fn follow(address: SocketAddr, certified: &Certified) -> Result<()> {
-    let request = v1::FollowRequest::of(Some(From::Height(1)), false);
-    let started = Instant::now();
-    let feed = larkspur_api::ledger_client(&format!("http://{address}"))?.follow(request).await?;
-    let batches = feed
-        .into_inner()
-        .try_filter(|line| future::ready(matches!(line.item, Some(Item::Batch(_)))));
-    let mut pairs = stream::iter(certified.batches.iter()).zip(batches);
-    while let Some((posted, served)) = pairs.next().await {
-        anyhow::ensure!(served?.item == Some(Item::Batch(posted.clone())), "served another batch");
+async fn follow(address: SocketAddr, certified: Certified, stripes: usize) -> Result<()> {
+    let (request, started) = (v1::FollowRequest::of(Some(From::Height(1)), false), Instant::now());
+    let call = |_, request| {
+        let ledger = larkspur_api::ledger_client(&format!("http://{address}"));
+        async move { Ok(ledger.map_err(|_| Code::Unreachable)?.follow(request).await?) }
+    };
+    let (mut feed, mut posted) =
+        (Stripes::open(request, stripes, call, |it| it), certified.batches.iter());
+    while posted.len() > 0 {
+        if let Message::Batch(served) = feed.next().await? {
+            anyhow::ensure!(posted.next() == Some(&served), "served another batch");
+        }
     }
     println!("followed at {:.0} MB/s", certified.megabytes() / started.elapsed().as_secs_f64());
     Ok(())

@@ -195,9 +195,13 @@ impl<T> Cursor<T> {
             && bytes < CHUNK_BYTES
             && chunk.len() < full_len
         {
-            let header = ledger.batches.certified_header(height)?;
             let batch =
                 (!self.headers_only).then(|| ledger.batches.batch_bytes(height)).transpose()?;
+            // A batch begins with its header, which spares a read of the disk.
+            let header = match &batch {
+                Some(batch) => Codec::read(&mut batch.clone())?,
+                None => ledger.batches.certified_header(height)?,
+            };
             let charge = payer.buffer(bytes_of(&header, batch.as_ref()));
             bytes += charge.bytes();
             chunk.push(((self.encode)(Item::Batch(&header, batch)), charge));
