@@ -25,6 +25,6 @@ We could put the three languages on one page, but a reader wants one language, a
 
 Tables of options and flags are gone, as the SDKs' doc comments and `--help` have them. So is whatever a command's own error message explains.
 
-**What we got wrong.** We listed the warnings before cutting, and still lost two that stop a double payment: that an order's step is one of its fields, and that a service which derives orders from ids must choose its key by the id's time. A second reader found both by comparing with the old pages.
+**What we got wrong.** We checked the first draft against the old pages' warnings, and still lost two that stop a double payment: that an order's step is one of its fields, and that a service which derives orders from ids must choose its key by the id's time. A second reader found both by comparing with the old pages.
 
 Following the Python guide by hand found a fault that the old one had too. Its pool of signers broke in a program with no `__main__` guard. The guide's test missed that, as it does not run the blocks from a file.
