@@ -47,7 +47,7 @@ class Archive:
 
     def _look(self) -> None:
         began_ms = now_ms()
-        while self.has(self.height // CHUNK_BATCHES):
+        while not self.is_down and self.has(self.height // CHUNK_BATCHES):
             self.height += CHUNK_BATCHES
         self.cluster.log_seen("archived", began_ms, height=self.height)
 
@@ -58,13 +58,18 @@ class Archive:
             time.sleep(0.25)
 
     @contextmanager
-    def outage(self) -> Iterator[None]:
-        """A file stands where its parent was, so every read and write fails."""
+    def outage(self, is_unmounted: bool = False) -> Iterator[None]:
+        """A file stands where its parent was, so all calls fail. Or a bare mount point does."""
         since_ms, self.is_down = now_ms(), True
         self.disk.data.rename(self.disk.displaced)
-        self.disk.data.touch(exist_ok=False)
-        yield
-        self.disk.data.unlink()
+        if is_unmounted:
+            self.path.mkdir(parents=True)
+            yield
+            shutil.rmtree(self.disk.data)
+        else:
+            self.disk.data.touch(exist_ok=False)
+            yield
+            self.disk.data.unlink()
         self.disk.displaced.rename(self.disk.data)
         self.is_down = False
         self.cluster.log_seen("archive_outage", since_ms=since_ms)

@@ -27,6 +27,13 @@ class ArchiveEpisodes(EpochEpisodes):
             self.power_some()
             time.sleep(self.args.away_seconds / 2)
 
+    def archive_unmounted(self) -> None:
+        """A follower that has lost its disk may fill the empty directory, but it has no mark (X15)."""
+        with self.c.archive.outage(is_unmounted=True):
+            time.sleep(self.args.away_seconds / 3)
+            self.c.wipe([self.c.follower])
+            time.sleep(self.args.away_seconds * 2 / 3)
+
     def archive_loses_chunks(self) -> None:
         """It loses objects that it has acknowledged, while they are unsettled and so not due."""
         c, archive = self.c, self.c.archive

@@ -45,12 +45,14 @@ together="--members 4 --spares 1 --seconds 480 --rate 500 --payload-bytes 8000 -
           --prune-by-archive --retention-seconds 15 --lifetime-ms 10000 --init=--max-lifetime-ms=12000
           --set tuning.bare_parts_from_mbit=10
           --fault-seconds 4 --gap-seconds 1 --away-seconds 45 --episodes
-          together,together,rot,lose_the_ledgers_host,together,replace_all_without_archive,together,together"
+          together,replace_without_the_writer,together,rot,lose_the_ledgers_host,together,replace_all_without_archive,together,together"
 anvil=$(echo "$here"/../../contracts/node_modules/@foundry-rs/anvil-*/bin/anvil)
 copies="--members 7 --spares 1 --seconds 420 --rate 300 --payload-bytes 3000 --recorders 1 --flood 1 --prune-by-archive
         --init=--copies=4 --set tuning.bare_parts_from_mbit=1 --retention-seconds 1 --lifetime-ms 8000
         --init=--max-lifetime-ms=12000 --fault-seconds 4 --gap-seconds 1 --round-seconds 3 --episodes
         copies_lose_disks_in_turn,copies_power_members,copies_replace,copies_flap,copies_damage,copies_switch,chaos,copies_switch"
+copies_attacked="$copies --episodes copies_outage,copies_outage,copies_outage,copies_power_members --attacks
+                 empty-claims,no-copies,too-few-copies,fewest-copies,forged-manifests,false-manifests,drop-duties,never-whole,private-blocks,false-appointments,unchecked-manifests"
 declare -A runs=(
   # Disks that acknowledge syncs and do nothing. The check must find that confirmations were lost.
   [control]="$single control_lying_disks"
@@ -108,6 +110,8 @@ declare -A runs=(
 
   [keys]="$archived --spares 1 --seconds 270 --round-seconds 1 --till --episodes
           ledger_replace_key,follower_wipe,epoch_move_to_ml_dsa,ledger_restore_from_nothing,epoch_replace_by_a_newcomer"
+  [signers]="$archived --spares 1 --seconds 270 --round-seconds 1 --till --episodes
+             move_to_signers,signers_down,power_all,epoch_move_to_ml_dsa,signers_down,wipe,archive_unmounted"
 
   # Members and the ledger prune by the follower's archive. `ethereum` needs contracts/install.sh.
   [archive]="$archived --seconds 270 --round-seconds 1 --falsify an_archive --episodes
@@ -122,6 +126,8 @@ declare -A runs=(
   # Wallets, streams, a feed of senders and auditors' receipts. They need both SDKs' build.sh.
   [customers]="$customers $brisk --episodes
                silence,hunt_leaders,power_all,cut,follower_wipe,split,ledger_kill,wipe,kill_all,pause,chaos,mute,rolling_restart"
+  [customers-on-ethereum]="$customers --round-seconds 3 --anvil ${ANVIL:-$anvil} --archive --fault-seconds 6 --gap-seconds 2 --episodes
+                           silence,chain_reorg,power_all,follower_wipe,chain_stall,hunt_leaders,ledger_kill,wipe,chain_freeze,kill_all,chaos"
   [customers-in-epochs]="$customers --spares 1 --fault-seconds 3 --gap-seconds 1 --episodes
                          epoch_replace,epoch_rotate,epoch_replace_by_a_newcomer,epoch_add,epoch_rotate_all,epoch_remove"
 
@@ -133,9 +139,9 @@ declare -A runs=(
 
   # Fewer copies than a quorum, while members have the only ones.
   [copies]="$copies"
-  [copies-attacked]="$copies --episodes copies_outage,copies_outage,copies_outage,copies_power_members --attacks
-                     empty-claims,no-copies,too-few-copies,fewest-copies,forged-manifests,false-manifests,drop-duties,never-whole,private-blocks,false-appointments,unchecked-manifests"
+  [copies-attacked]="$copies_attacked"
   [copies-on-ethereum]="$copies --anvil ${ANVIL:-$anvil}"
+  [copies-attacked-on-ethereum]="$copies_attacked --anvil ${ANVIL:-$anvil}"
 
   # Byzantine members. `attacks` plays each of larkspur-byzantine's, as far as its time goes.
   [attacks]="--members 4 --seconds 600 $byzantine --fault-seconds 6 --attacks all --episodes attack"

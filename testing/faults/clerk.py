@@ -62,7 +62,8 @@ class Clerk:
         key = "--key=clerk.key"
         self.larkspur.must("order", name, key, f"--name={name}", *flags, f"--out={file}")
         goal = self.random.choice([[], [], ["--force"], ["--outcome"]])
-        _, lines = self.larkspur.run("pay", file, key, "--timeout=4", *goal)
+        own = [f"--own-follower={self.cluster.settlement_url}"] * bool(self.cluster.args.anvil)
+        _, lines = self.larkspur.run("pay", file, key, "--timeout=4", *own, *goal)
         for line in (it for it in lines if it.get("outcome") in ("paid", "lapsed")):
             position = line.get("position", "")
             what = "bound" if position.endswith("earlier") else line["outcome"]

@@ -1,6 +1,6 @@
 """One user of the Python SDK. It prints all that it is told, and runs until it is killed.
 
-usage: customer.py payer|trader|reader COMMITTEE PAID_DIRECTORY FOLLOWER_URL
+usage: customer.py payer|trader|reader COMMITTEE PAID_DIRECTORY FOLLOWER_URL [ETHEREUM_URL SETTLEMENT_URL]
 """
 
 import asyncio
@@ -11,6 +11,8 @@ import os
 import random
 import sys
 import time
+from contextlib import suppress
+from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
@@ -46,6 +48,16 @@ async def pay(client: Client, directory: Path) -> None:
     """Pays, forces and asks about orders that are numbered by the clock, so that payers compete."""
     wallet, merchant = Wallet(client, KEY), Verifier(client.committees)
 
+    async def check(proof: bytes, signed: bytes, payload: bytes) -> Paid | None:
+        """On Ethereum the merchant must ask a node, and a refusal says nothing against the proof."""
+        if not client.committee.contract:
+            return merchant.payment(proof, transaction=signed, sender=KEY.public, payload=payload)
+        with suppress(Refusal):
+            return await client.verify_payment(
+                proof, transaction=signed, sender=KEY.public, payload=payload
+            )
+        return None
+
     async def call(number: int) -> None:
         name, deadline_ms = f"order {number}", number * 1000 // ORDERS_A_SECOND + LIFETIME_MS
         order = Order(
@@ -60,22 +72,21 @@ async def pay(client: Client, directory: Path) -> None:
         )
         # One in five is left until just before its deadline, so it lapses or needs more attempts.
         is_neglected = number % 5 == 0 and time.time() * 1000 < deadline_ms - 100
-        if is_neglected or (choice := random.random()) < 0.2:
+        choice = 0 if is_neglected else random.random()
+        is_forced = choice < 0.3 or order.ledger_only
+        # On Ethereum only the clerk has an account to force with.
+        if choice < 0.2 or (is_forced and client.committee.contract):
             outcome = await wallet.outcome(order)
         elif choice < 0.3:
             outcome = await wallet.force(order)
         else:
             outcome = await wallet.pay(order)
         if isinstance(outcome, Paid):
-            sale = merchant.payment(
-                outcome.proof.encoded,
-                transaction=outcome.transaction.encoded,
-                sender=KEY.public,
-                payload=payload,
-            )
+            proof, signed = outcome.proof.encoded, outcome.transaction.encoded
+            sale = await check(proof, signed, payload) or outcome
             # For the auditor. No payer reads these files.
             attempt = (outcome.transaction.expiry_ms - deadline_ms) // LIFETIME_MS
-            (new := directory / f"{os.getpid()}.tmp").write_bytes(outcome.transaction.encoded)
+            (new := directory / f"{os.getpid()}.tmp").write_bytes(signed)
             new.replace(directory / f"{number}.{attempt}.lktx")
             is_bound = isinstance(sale.position, UpperBound)
             report("bound" if is_bound else "paid", payload, sale.position)
@@ -119,8 +130,11 @@ async def read(client: Client) -> None:
             await asyncio.sleep(1)
 
 
-async def main(role: str, committee: str, directory: str, follower: str) -> None:
-    async with Client(Committee.load(committee), Options(follower_urls=[follower])) as client:
+async def main(role: str, committee: str, directory: str, follower: str, *chain: str) -> None:
+    options = Options(follower_urls=[follower])
+    if chain:
+        options = replace(options, ethereum_url=chain[0], ledger_url=chain[1], is_own_follower=True)
+    async with Client(Committee.load(committee), options) as client:
         if role == "payer":
             await pay(client, Path(directory))
         else:

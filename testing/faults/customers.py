@@ -104,6 +104,7 @@ class Customers:
         if name == "typescript":
             program = ["node", Path(__file__).with_name("payer.mjs")]
         command = [*DIES_WITH_US, *program, c.committee, self.paid, c.follower.url]
+        command += [c.rpc_url, c.settlement_url] if c.args.anvil else []
         with (
             open(f"{c.out}/{name}.told", "ab") as told,
             open(f"{c.out}/logs/{name}.log", "ab") as log,
@@ -144,7 +145,8 @@ class Customers:
         """The customers' entries, up to one last transaction of our own."""
         last = self.larkspur.must("submit", "--lifetime=10", "--out=last.lkpc", "the end")["id"]
         follow = [self.larkspur.binary, "--json", "follow", "--settled", "--from-height=1"]
-        command = [*DIES_WITH_US, "timeout", "60", *follow, f"--committee={self.cluster.committee}"]
+        follow += [f"--committee={self.cluster.committee}"]
+        command = [*DIES_WITH_US, "env", *self.cluster.client_settings(), "timeout", "60", *follow]
         with self.cluster.spawn(command, stdout=subprocess.PIPE) as feed:
             for entry in map(json.loads, feed.stdout):
                 if entry.get("id") == last:
@@ -170,7 +172,8 @@ class Customers:
         position = next(it.position for it in settled if it.payload.encode() in signed)
         is_pruned = int(self.entries[position]["height"]) < c.oldest_height(c.ledger)
         proof = file.with_name("settlement.json")
-        proof.write_text(http(f"{c.ledger.url}/v1/positions/{position}", timeout=10)[1])
+        ledger_url = json.loads(Path(c.committee).read_text())["ledger"]["url"]
+        proof.write_text(http(f"{ledger_url}/v1/positions/{position}", timeout=10)[1])
         closing = [f"--closing-proofs={c.out}/epochs.lkcp"] if c.args.spares else []
         self.larkspur.must(*command, f"--proof={proof}", *closing)
         return [("receipts_pruned", [f"{position} is not pruned: {answer}"] * (not is_pruned))]

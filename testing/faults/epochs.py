@@ -81,11 +81,16 @@ class EpochEpisodes(UpgradeEpisodes):
         scheme = f"--scheme={self.c.scheme}"
         for node in nodes:
             node.entry = node.config.with_name(f"entry-{self.epoch + 1}.json")
-            self._run("new-keys", scheme, f"--out={node.entry}", on=node)
+            key = self._key_flags(node, self.c.scheme)
+            self._run("new-keys", *key, f"--out={node.entry}", on=node)
         entries = (f"--rotate={it.entry}" for it in nodes)
         self._change(self.c.members, scheme, *entries, faults=faults)
         for node in nodes:
             self._run("retire-keys", on=node, seconds=PATIENCE_SECONDS)
+
+    def _key_flags(self, node: Node, scheme: str) -> list[str]:
+        """For the command that makes its next key."""
+        return [f"--scheme={scheme}"]
 
     def _run(self, *words: str, on: Node | None = None, seconds: float = 0) -> dict[str, Any]:
         """Runs `larkspur epoch`, as a client or on a member's host. It may fail for that long."""

@@ -114,7 +114,8 @@ class EthereumCluster(Cluster):
         self.contract = json.loads(file.read_text())["ledger"]["contract"]
 
         self.poster = larkspur("ethereum", "key", net / "poster.key")["address"]
-        self.rpc("anvil_setBalance", self.poster, hex(10**22))
+        for account in (self.poster, larkspur("ethereum", "key", net / "client.key")["address"]):
+            self.rpc("anvil_setBalance", account, hex(10**22))
         larkspur("ethereum", "deploy", committee, node, f"--ethereum-key={net}/poster.key")
         for home in homes:
             flags = [f"--dir={home}", committee]
@@ -128,7 +129,8 @@ class EthereumCluster(Cluster):
         threading.Thread(target=self._watch_rounds, daemon=True).start()
 
     def client_settings(self) -> list[str]:
-        return [f"LARKSPUR_ETHEREUM_URL={self.rpc_url}"]
+        key = Path(self.work, "net/client.key")
+        return [f"LARKSPUR_ETHEREUM_URL={self.rpc_url}", f"LARKSPUR_ETHEREUM_KEY={key}"]
 
     def ledger_command(self, larkspur: str, net: Path) -> list[str]:
         node = f"--ethereum-url={self.provider_url}"

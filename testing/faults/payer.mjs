@@ -1,6 +1,6 @@
 // The payer of customer.py in TypeScript. It makes the same orders, and runs until it is killed.
 //
-// usage: payer.mjs COMMITTEE
+// usage: payer.mjs COMMITTEE PAID_DIRECTORY FOLLOWER_URL [ETHEREUM_URL SETTLEMENT_URL]
 
 import { readFileSync, writeSync } from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -8,6 +8,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import {
   Client,
   Committee,
+  Ledger,
   Order,
   Sender,
   UpperBound,
@@ -18,7 +19,11 @@ const [LIFETIME_MS, ORDERS_A_SECOND, CALLS_A_SECOND] = [5000, 5, 5];
 
 const committee = Committee.parse(readFileSync(process.argv[2]));
 const sender = new Sender(new Uint8Array(32).fill(7));
-const wallet = new Wallet(new Client(committee), sender);
+const [ethereumUrl, ledgerUrl] = process.argv.slice(5);
+const client = new Client(committee, { ethereumUrl, ledgerUrl });
+const ownFollower = { ethereumUrl, isOwnFollower: true };
+const options = ethereumUrl && { ledger: new Ledger(client.committees, ledgerUrl, ownFollower) };
+const wallet = new Wallet(client, sender, options);
 
 function report(what, payload, position = "") {
   writeSync(1, `${JSON.stringify({ what, payload, position: String(position) })}\n`);
@@ -39,7 +44,8 @@ async function call(number) {
   });
   const isNeglected = number % 5 === 0 && Date.now() < deadlineMs - 100;
   const choice = isNeglected ? 0 : Math.random();
-  const payment = await wallet[choice < 0.2 ? "outcome" : choice < 0.3 ? "force" : "pay"](order);
+  const onlyAsks = choice < 0.2 || (ethereumUrl && (choice < 0.3 || order.ledgerOnly));
+  const payment = await wallet[onlyAsks ? "outcome" : choice < 0.3 ? "force" : "pay"](order);
   if (payment.status === "paid") {
     report(payment.position instanceof UpperBound ? "bound" : "paid", name, payment.position);
   } else if (payment.status === "lapsed") {

@@ -1,11 +1,11 @@
 #!/usr/bin/env python3
-"""Writes the results of one commit's runs into docs/promises.md, and drops all earlier ones.
+"""Writes the results of one commit's runs into docs/promises.md, and prints a table of the runs.
 
 usage: table.py COMMIT DIRECTORY...
 
 A row's check names, in backticks, what to count: checks of the audit or the player, and episodes.
-If runs follow `in`, only those count. What follows `Not:` is a part that no run checks, and a
-link to known-issues.md marks the row as broken whatever the runs found.
+If runs follow `in`, only those count. What follows `Not:` is a part that no run checks, and what
+follows `Known:` is a bug that the runs do not aim at. A row that names no check is left as it is.
 """
 
 # The rest of the player has no annotations.
@@ -31,19 +31,15 @@ def result(check: str, runs: list[Run]) -> str:
     names, _, scope = (re.findall(r"([\w-]+)`", it) for it in counted.partition(" in `"))
     runs = [it for it in runs if it.name in scope or not (scope or it.name == "control")]
     tallies = {name: tally(name, runs) for name in names}
-    failed = {name for name, (_, violated) in tallies.items() if violated}
-    counts = "; ".join(
-        f"{violated:,} of {checked:,} failed" if violated else f"{checked:,}"
-        for checked, violated in tallies.values()
-    )
-    was_played = [checked > 0 for checked, _ in tallies.values()]
-    if failed:
-        return f"**{'Missed' if failed <= TIMED else 'Broken'}**: {counts}"
-    if "known-issues.md" in check:
-        return "**Broken** by a known issue" + (f". Else held: {counts}" if any(was_played) else "")
-    if not any(was_played):
-        return "Not checked" + (": not played" if tallies else "")
-    return f"Held{' in part' if is_partial or not all(was_played) else ''}: {counts}"
+    if failed := {name: it for name, it in tallies.items() if it[1]}:
+        counts = ", ".join(f"`{name}` {it[1]:,} of {it[0]:,}" for name, it in failed.items())
+        return f"**{'Missed' if failed.keys() <= TIMED else 'Failed'}**: {counts}"
+    unplayed = [f"`{name}`" for name, (checked, _) in tallies.items() if not checked]
+    if len(unplayed) == len(names):
+        return "**Not checked**"
+    held = f"Held{' in part' if is_partial or unplayed else ''}: {tallies[names[0]][0]:,}"
+    held += f". Not played: {', '.join(unplayed)}" if unplayed else ""
+    return held + ". **Has a known exception**" * ("Known:" in check)
 
 
 def row_of(run: Run) -> str:
@@ -70,13 +66,13 @@ def fill(page: str, commit: str, runs: list[Run]) -> str:
     def fill_row(row: re.Match[str]) -> str:
         return f"{row[1]} | {result(row[2], runs)} |"
 
-    page = re.sub(r"(?m)^(\| [BD]\d+ \| [^|]+ \| ([^|]+)) \|[^|]*\|$", fill_row, page)
-    page = re.sub(r"(?<=results are of commit `)\w+", commit, page)
-    rows = "".join(map(row_of, runs))
-    return re.sub(r"(?m)^(\| run \|.*\n\|-.*\n)(\|.*\n)*", lambda it: it[1] + rows, page)
+    page = re.sub(r"(?m)^(\| [BD]\d+ \| [^|]+ \| (`[^|]+)) \|[^|\n]*\|$", fill_row, page)
+    return re.sub(r"(?<=results are of commit `)\w+", commit, page)
 
 
 if __name__ == "__main__":
     if len(sys.argv) < 3:
         sys.exit(__doc__)
-    PAGE.write_text(fill(PAGE.read_text(), sys.argv[1], [Run(it) for it in sys.argv[2:]]))
+    all_runs = [Run(it) for it in sys.argv[2:]]
+    PAGE.write_text(fill(PAGE.read_text(), sys.argv[1], all_runs))
+    print("".join(map(row_of, all_runs)), end="")

@@ -9,6 +9,7 @@ from contextlib import AbstractContextManager, ExitStack, contextmanager, nullco
 
 from copies import CopiesEpisodes
 from disk import Disk, flip_bit
+from node import Node
 from system import http
 
 Outage = Callable[[], AbstractContextManager[None]]
@@ -42,28 +43,50 @@ class CombinedEpisodes(CopiesEpisodes):
             drawn = EVENTS + EVENTS_OF_THE_STAND_IN * (not self.args.anvil)
             self.events_to_come += tuple(self.random.sample(drawn, len(drawn)))
         events, self.events_to_come = self.events_to_come[:2], self.events_to_come[2:]
-        outages: dict[str, Outage] = {"nothing": nullcontext}
-        # A leaver would wait for the archive, and so for the follower that writes it (X13).
-        is_replaced = any(it.startswith("epoch_replace") for it in events)
-        if not is_replaced or self.c.archiver is not self.c.follower:
-            outages["the follower"] = self._without_follower
-        if not is_replaced:
-            outages["the archive"] = self.c.archive.outage
+        outages: dict[str, Outage] = {
+            "nothing": nullcontext,
+            "the archive": self.c.archive.outage,
+            "the follower": lambda: self._without(self.c.follower),
+        }
         down = self.random.choice(sorted(outages))
         self.detail += f"with {down} down"
+        # A leaver waits for the archive, and so for its writer (X13).
+        writes = down == "the follower" and self.c.archiver is self.c.follower
+        self.leaver_may_wait = writes or down == "the archive"
         with outages[down]():
             for event in events:
                 self.detail += f"; {event} "
                 getattr(self, event)()
                 self._expect_ready(self.c.members, 90, f"after {event}")
-        if down == "the archive":
-            self._expect_roles("once the archive is back")
+        self.leaver_may_wait = False
+        self._expect_roles(f"once {down} is back")
+
+    def replace_without_the_writer(self) -> None:
+        """The leaver must wait while the archive lacks its last batches, and no longer (X13)."""
+        c, [leaver] = self.c, self._some(1)
+        self._renew_spare()
+        self.leaver_may_wait = True
+        with self._without(c.archiver):
+            self._replace(leaver, faults=[self._no_fault, self._kill])
+            if self._is_released(leaver):
+                self.failures.append(f"{leaver.name} left, with an archive of {c.archive.height}")
+        self.leaver_may_wait = False
+        self._expect_roles("once the writer is back")
 
     @contextmanager
-    def _without_follower(self) -> Iterator[None]:
-        self.c.cut_power([self.c.follower])
+    def _without(self, node: Node) -> Iterator[None]:
+        self.c.cut_power([node])
         yield
-        self.c.restart([self.c.follower])
+        self.c.restart([node])
+
+    @staticmethod
+    def _is_released(leaver: Node) -> bool:
+        end = time.time() + LEAVING_SECONDS
+        while http(f"{leaver.admin}/readyz")[1].strip() != "standby":
+            if time.time() > end:
+                return False
+            time.sleep(0.1)
+        return True
 
     def rot(self) -> None:
         """Bits flip under running nodes of every kind: in each index, and in one other file."""
@@ -137,15 +160,12 @@ class CombinedEpisodes(CopiesEpisodes):
                 self.leaver_may_wait = True
                 self._replace(leaver)
                 self.leaver_may_wait = False
-                end = time.time() + LEAVING_SECONDS
-                while http(f"{leaver.admin}/readyz")[1].strip() != "standby":
-                    if time.time() > end:
-                        self.detail += ", and the leaver waits for the archive"
-                        self._wipe_followers()
-                        outage.close()
-                        self._expect_roles("once the archive is back")
-                        return
-                    time.sleep(0.1)
+                if not self._is_released(leaver):
+                    self.detail += ", and the leaver waits for the archive"
+                    self._wipe_followers()
+                    outage.close()
+                    self._expect_roles("once the archive is back")
+                    return
                 self._expect_kept(f"{leaver.name} was released")
                 self._renew_spare()
                 self.detail += "; "
