@@ -62,7 +62,7 @@ is the window's fault. The heavy clients' first second was kept as a burst, and 
 
 ## Attacks
 
-[The threat model](../docs/threat-model.md#what-each-attack-costs) has the table. This is the other run of each, for 90 s. The first run of `flood-bundles` judged three regions.
+[Journal 3101](3101-attacks-on-31-machines-before-0-1-0.md) has the table. This is the other run of each, for 90 s. The first run of `flood-bundles` judged three regions.
 
 | attack | `933e656` | `8f54ede` |
 |---|---|---|
