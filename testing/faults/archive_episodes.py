@@ -28,7 +28,7 @@ class ArchiveEpisodes(EpochEpisodes):
             time.sleep(self.args.away_seconds / 2)
 
     def archive_unmounted(self) -> None:
-        """A follower that has lost its disk may fill the empty directory, but it has no mark (X15)."""
+        """A wiped follower may fill the empty directory, but that has no mark (X15)."""
         with self.c.archive.outage(is_unmounted=True):
             time.sleep(self.args.away_seconds / 3)
             self.c.wipe([self.c.follower])

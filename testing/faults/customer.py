@@ -1,6 +1,6 @@
 """One user of the Python SDK. It prints all that it is told, and runs until it is killed.
 
-usage: customer.py payer|trader|reader COMMITTEE PAID_DIRECTORY FOLLOWER_URL [ETHEREUM_URL SETTLEMENT_URL]
+usage: customer.py payer|trader|reader COMMITTEE PAID FOLLOWER_URL [ETHEREUM_URL SETTLEMENT_URL]
 """
 
 import asyncio
@@ -49,7 +49,7 @@ async def pay(client: Client, directory: Path) -> None:
     wallet, merchant = Wallet(client, KEY), Verifier(client.committees)
 
     async def check(proof: bytes, signed: bytes, payload: bytes) -> Paid | None:
-        """On Ethereum the merchant must ask a node, and a refusal says nothing against the proof."""
+        """On Ethereum it must ask a node. A refusal says nothing against the proof."""
         if not client.committee.contract:
             return merchant.payment(proof, transaction=signed, sender=KEY.public, payload=payload)
         with suppress(Refusal):
@@ -127,7 +127,11 @@ async def read(client: Client) -> None:
                 height += 1
         except Refusal as refusal:
             print(f"the feed gave up at {height}: {refusal}", file=sys.stderr)
-            await asyncio.sleep(1)
+            if refusal.code == "pruned":
+                report("pruned", position=height)
+                height += 1
+            else:
+                await asyncio.sleep(1)
 
 
 async def main(role: str, committee: str, directory: str, follower: str, *chain: str) -> None:

@@ -20,6 +20,7 @@ from typing import Any, NamedTuple
 
 from clerk import Clerk, Verdict
 from cluster import Cluster
+from ethereum import EthereumCluster
 from system import DIES_WITH_US, http
 from upgrade import DONE, CommandLine
 
@@ -38,6 +39,7 @@ def place(position: str) -> list[int]:
 
 
 def judge(told: list[Line], settled: list[Line]) -> Iterator[Verdict]:
+    """A line `pruned` gives a position that the reader was told it could not have."""
     positions, trades = defaultdict(list), Counter[str]()
     for entry in settled:
         positions[entry.payload].append(entry.position)
@@ -54,12 +56,14 @@ def judge(told: list[Line], settled: list[Line]) -> Iterator[Verdict]:
             yield "wallet_lapsed", problem * bool(found)
         elif line.what == "bound":
             yield "wallet_paid", problem * (not found or place(found[0]) > place(line.position))
-        elif line.what != "read":
+        elif line.what not in ("read", "pruned"):
             name = "sdk_stream" if line.what == "traded" else "wallet_paid"
             yield name, problem * (found != [line.position])
     read = [it for it in told if it.what == "read"]
-    yield "senders_feed", [f"{len(read)} of {len(settled)} entries"] * (len(read) != len(settled))
-    for line, entry in zip(read, settled, strict=False):
+    pruned = {it.position for it in told if it.what == "pruned"}
+    due = [it for it in settled if it.position not in pruned]
+    yield "senders_feed", [f"{len(read)} of {len(due)} entries"] * (len(read) != len(due))
+    for line, entry in zip(read, due, strict=False):
         yield "senders_feed", [f"{line} for {entry}"] * (line[1:] != entry[1:])
 
 
@@ -70,7 +74,7 @@ def falsify(told: list[Line], settled: list[Line]) -> Iterator[Verdict]:
         return sum(bool(problems) for it, problems in judge(told, settled) if it == name)
 
     paid = next(it for it in told if it.what == "paid")
-    trade = next(it for it in settled if it.payload.startswith("trade"))
+    trade = next(it for it in told if it.what == "read" and it.payload.startswith("trade"))
     for name, false_told, false_settled in [
         ("wallet_once", told, [*settled, paid]),
         ("wallet_paid", [*told, paid._replace(position="0:9999999")], settled),
@@ -104,7 +108,7 @@ class Customers:
         if name == "typescript":
             program = ["node", Path(__file__).with_name("payer.mjs")]
         command = [*DIES_WITH_US, *program, c.committee, self.paid, c.follower.url]
-        command += [c.rpc_url, c.settlement_url] if c.args.anvil else []
+        command += [c.rpc_url, c.settlement_url] if isinstance(c, EthereumCluster) else []
         with (
             open(f"{c.out}/{name}.told", "ab") as told,
             open(f"{c.out}/logs/{name}.log", "ab") as log,
@@ -135,11 +139,22 @@ class Customers:
         self._kill("reader")
         files = Path(self.cluster.out).glob("*.told")
         told = [Line(**json.loads(it)) for file in files for it in file.read_text().splitlines()]
+        told = self._place_pruned(told)
         # So that a report shows how often a wallet got as far as a second attempt.
         self.verdicts += [("wallet_second_attempts", []) for _ in self.paid.glob("*.[1-9].lktx")]
         self.verdicts += self.clerk.check(list(self.entries.values()))
         receipts = self._check_receipts(settled)
         return [*self.verdicts, *judge(told, settled), *falsify(told, settled), *receipts]
+
+    def _place_pruned(self, told: list[Line]) -> list[Line]:
+        """Turns the heights that the reader skipped into positions. The follower must lack them."""
+        c, heights = self.cluster, {int(it.position) for it in told if it.what == "pruned"}
+        is_true = c.args.prune_by_archive and max(heights, default=0) < c.oldest_height(c.follower)
+        problem = [f"{len(heights)} heights were called pruned"]
+        self.verdicts.append(("senders_feed", problem * bool(heights and not is_true)))
+        skipped = [at for at, entry in self.entries.items() if int(entry["height"]) in heights]
+        rest = [it for it in told if it.what != "pruned"]
+        return rest + [Line("pruned", "", it) for it in skipped]
 
     def _settled(self) -> Iterator[Line]:
         """The customers' entries, up to one last transaction of our own."""

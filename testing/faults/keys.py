@@ -69,7 +69,9 @@ class KeyEpisodes(EthereumEpisodes):
             return super()._key_flags(node, scheme)
         home = Path(tempfile.mkdtemp(prefix="signer", dir=self.c.work))
         port = BASE_PORT + 400 + len(self.signers)
-        self.signers.append(Signer(CommandLine(self.c, self.args.larkspur, home), node, scheme, port))
+        self.signers.append(
+            Signer(CommandLine(self.c, self.args.larkspur, home), node, scheme, port)
+        )
         return self.signers[-1].flags
 
     def ledger_replace_key(self) -> None:
@@ -97,7 +99,11 @@ class KeyEpisodes(EthereumEpisodes):
     def _appoint(self, old: Path, file: str) -> str:
         """Steps 1 and 2. Returns the new key's name."""
         larkspur = CommandLine(self.c, self.args.larkspur, old.parent)
-        flags = [f"{KEY}{old}", f"--out={file}", *self._key_flags(self.c.ledger, self.c.ledger_scheme)]
+        flags = [
+            f"{KEY}{old}",
+            f"--out={file}",
+            *self._key_flags(self.c.ledger, self.c.ledger_scheme),
+        ]
         name = larkspur.must("ledger", "new-key", *flags)["key"]
         self._restart_ledger_with(old.with_name(file))
         return str(name)

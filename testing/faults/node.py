@@ -107,11 +107,19 @@ class Node:
     def set_shim(self, field, value):
         struct.pack_into("q", self.shim, 8 * SHIM_FIELDS.index(field), value)
 
-    def has_refused_its_disk(self):
-        """Whether its last words were that a replaced directory may have the last copy of something (G23a)."""
+    def last_said(self, words):
         with open(f"{self.cluster.out}/logs/{self.name}.log", "rb") as log:
             # A line of advice follows the error.
-            return any(b"may have its last copy" in line for line in log.read().splitlines()[-2:])
+            return any(words.encode() in line for line in log.read().splitlines()[-2:])
+
+    def has_refused_its_disk(self):
+        """Whether its last words were that a replaced directory may have the last copy of something (G23a)."""
+        return self.last_said("may have its last copy")
+
+    def has_refused_its_archive(self):
+        """A writer with no log takes a directory that it cannot make for a mistyped one. It is still down from its wipe."""
+        archive, is_new = self.cluster.archive, not (self.disks[0].data / "log").exists()
+        return archive and is_new and self.last_said(f"cannot use the directory {archive.path}: Not a directory")
 
     def watch(self):
         """Restarts it a second after it ends by itself, as systemd would, and notes when it is ready."""
@@ -126,7 +134,7 @@ class Node:
                         self.replaced_disk.restore()
                         self.replaced_disk = None
                         self.refused_disks += 1
-                    else:
+                    elif not (status == 1 and self is self.cluster.archiver and self.has_refused_its_archive()):
                         self.log("exit", status=status)
                 if self.restart_at and time.time() > self.restart_at:
                     self.start()

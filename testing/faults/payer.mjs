@@ -1,6 +1,6 @@
 // The payer of customer.py in TypeScript. It makes the same orders, and runs until it is killed.
 //
-// usage: payer.mjs COMMITTEE PAID_DIRECTORY FOLLOWER_URL [ETHEREUM_URL SETTLEMENT_URL]
+// usage: payer.mjs COMMITTEE PAID FOLLOWER_URL [ETHEREUM_URL SETTLEMENT_URL]
 
 import { readFileSync, writeSync } from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
