@@ -141,6 +141,7 @@ impl Mempool {
         &mut self,
         cx: &mut Context,
         safety: &Safety,
+        leaders: MemberSet,
         (agreed_ms, deadline_ms): (u64, u64),
     ) {
         if !cx.committee.has_fewer_copies() {
@@ -155,6 +156,7 @@ impl Mempool {
             self.queueing.of_member_ms(peer, least_trip_ms, now_ms)
         };
         self.holders.note_queues(queue_ms, now_ms);
+        self.holders.follow_leaders(cx, leaders);
         self.holders.appoint(cx, now_ms < self.dispersal.all_hold_until_ms);
 
         let (takers, left_out) = (self.holders.manifest_takers(cx.me), self.withholding.withheld());

@@ -1,4 +1,4 @@
-//! Fewer copies: which members get the payloads of this member's lane (J2), and how that duty moves (J3).
+//! Fewer copies: which members get the payloads of this member's lane (J2), and how that duty moves (J3, J6).
 //!
 //! Each member chooses for its own lane, and nobody has to agree. A bad choice costs time, never safety:
 //! a vote needs claims that the payloads are stored (V11), whoever was appointed.
@@ -7,6 +7,7 @@ mod claims;
 mod ring;
 
 use larkspur_proof::{Committee, MemberId, MemberSet};
+use larkspur_safety::tally::nth_highest;
 use rand_chacha::rand_core::Rng;
 
 pub use self::claims::Claims;
@@ -49,6 +50,8 @@ pub struct Holders {
     everyone: MemberSet,
     /// From this member on. It is empty when a site has changed.
     ring: Vec<MemberId>,
+    /// The leaders that get this lane whole, whether or not they hold it (J6).
+    near_leaders: MemberSet,
     passed_over_ms: u64,
     next_move_ms: u64,
     averaged_ms: u64,
@@ -61,6 +64,7 @@ impl Holders {
             members: vec![Member::default(); committee.size()],
             everyone: committee.ids().collect(),
             ring: Vec::new(),
+            near_leaders: MemberSet::default(),
             passed_over_ms: PASSED_OVER_MS + random % PASSED_OVER_MS,
             next_move_ms: 0,
             averaged_ms: 0,
@@ -80,7 +84,7 @@ impl Holders {
 
     /// The members that get only the manifests of this member's lane.
     pub fn manifest_takers(&self, me: MemberId) -> MemberSet {
-        let others = self.everyone.difference(self.of(me));
+        let others = self.everyone.difference(self.of(me).union(self.near_leaders));
         others.iter().filter(|it| !self.members[it.index()].refuses_manifests).collect()
     }
 
@@ -128,6 +132,31 @@ impl Holders {
             member.mean_queue_us =
                 (member.mean_queue_us * (MEAN_MS - weight) + queue_us * weight) / MEAN_MS;
         }
+    }
+
+    /// Near leaders (J6): a leader that has only a manifest must wait for f+1 holders' acknowledgements (J4).
+    /// For a distant leader those are hardly later than the manifest, but for a near one they take a round
+    /// trip to a far site. So those of the `leaders` that are near get the payloads, while they keep up.
+    pub fn follow_leaders(&mut self, cx: &Context, leaders: MemberSet) {
+        let (now_ms, holders) = (cx.clock.now_ms, self.of(cx.me));
+        let queues_us = holders.iter().map(|it| self.members[it.index()].mean_queue_us);
+        let usual_us = nth_highest(queues_us, holders.len().div_ceil(2)).unwrap_or(0);
+        for leader in self.near_leaders.difference(holders).iter() {
+            let member = &mut self.members[leader.index()];
+            if member.mean_queue_us >= usual_us + 1_000 * SLOWER_MS {
+                member.slow_until_ms = now_ms + self.passed_over_ms;
+            }
+        }
+        let is_near = |&leader: &MemberId| {
+            let trip_ms = cx.peers.measured_trip_ms(leader);
+            trip_ms.is_some_and(|ms| ms < cx.peers.least_quorum_trip_ms() * 3 / 4)
+        };
+        let has_room = |leader: &MemberId| {
+            let Member { failed_until_ms, slow_until_ms, returns_ms, .. } =
+                self.members[leader.index()];
+            failed_until_ms.max(slow_until_ms).max(returns_ms) <= now_ms
+        };
+        self.near_leaders = leaders.iter().filter(is_near).filter(has_room).collect();
     }
 
     /// Appoints the lane's holders, which are everyone if it `needs_all`, and announces any change.

@@ -1,6 +1,7 @@
 //! The stages of a step that move blocks along: catching up, committing, sequencing, proposing and voting.
 
 use larkspur_chain::{BlockId, Halt, leader};
+use larkspur_proof::MemberSet;
 use larkspur_safety::{Appended, Safety};
 
 use super::Replica;
@@ -118,16 +119,22 @@ impl Replica {
         }
     }
 
+    /// The leader, and the next one.
+    pub(super) fn leaders(&self) -> MemberSet {
+        let next = leader(&self.cx.committee, self.voter.view().next());
+        MemberSet::from_iter([self.voter.leader(), next])
+    }
+
     /// Sends the small messages that can wait for another broadcast to travel with.
     pub(super) fn announce(&mut self) {
         let queue_ms = self.queue_ms();
-        let leaders = [self.voter.leader(), leader(&self.cx.committee, self.voter.view().next())];
+        let leaders = self.leaders();
         let Self { cx, safety, mempool, checker, pacemaker, announced, .. } = self;
         let committed = safety.committed_state().ballot.rank();
         checker.announce(cx, safety);
         mempool.announce_lag(cx, safety);
         mempool.announce_rounds(cx, safety);
-        mempool.announce_deferred(cx, safety, leaders.into_iter().collect(), queue_ms);
+        mempool.announce_deferred(cx, safety, leaders, queue_ms);
         mempool.repeat(cx, queue_ms);
         mempool.announce(cx, queue_ms);
         if committed > *announced && cx.should_broadcast(pacemaker.committed_ms(), cx.tick_ms()) {

@@ -30,9 +30,15 @@ fn peers(member: &Member) -> Vec<MemberId> {
 
 /// Takes a step at this time, with a block just committed, and returns who is sent bundles whole, and who manifests.
 fn step(member: &mut Member, now_ms: u64) -> [Vec<MemberId>; 2] {
+    step_under(member, MemberSet::default(), now_ms)
+}
+
+/// The same, with these members as the leader and the next one.
+fn step_under(member: &mut Member, leaders: MemberSet, now_ms: u64) -> [Vec<MemberId>; 2] {
     member.set_time(now_ms);
     let Member { cx, safety, mempool, .. } = member;
-    mempool.review_holders(cx, safety, (safety.committed_state().log_time_ms, DEADLINE_MS));
+    let times = (safety.committed_state().log_time_ms, DEADLINE_MS);
+    mempool.review_holders(cx, safety, leaders, times);
     mempool.probe(cx, safety);
     let mut sent = [Vec::new(), Vec::new()];
     for action in member.cx.outbox.take() {
@@ -126,6 +132,43 @@ fn a_slow_holder_gives_way_to_a_faster_member_unless_that_has_failed() {
         holders.appoint(&mut member.cx, false);
         let left_out = if gives_way { peers[2] } else { peers[5] };
         assert!(holders.manifest_takers(member.cx.me).iter().eq([left_out]));
+    }
+}
+
+/// Has measured this round trip to the one member that does not hold its lane, and 60 ms to the others.
+fn member_at(trip_ms: u64) -> (Member, MemberId) {
+    let mut member = member(1);
+    let (peers, Member { cx, .. }) = (peers(&member), &mut member);
+    peers[..5].iter().for_each(|&peer| cx.peers.on_round_trip(peer, 60));
+    cx.peers.on_round_trip(peers[5], trip_ms);
+    cx.peers.measure_quorum(cx.committee.quorum());
+    (member, peers[5])
+}
+
+#[test]
+fn a_member_that_holds_nothing_gets_the_payloads_only_if_it_leads_and_is_near() {
+    for (trip_ms, leads, is_sent) in [(44, true, true), (45, true, false), (1, false, false)] {
+        let (mut member, peer) = member_at(trip_ms);
+        let [whole, _] = step_under(&mut member, leads.then_some(peer).into_iter().collect(), 0);
+        assert_eq!(whole.contains(&peer), is_sent, "{trip_ms} ms away");
+        assert!(!member.mempool.holders.of(member.cx.me).contains(peer));
+    }
+}
+
+#[test]
+fn a_near_leader_whose_queue_grows_goes_back_to_manifests_and_stays_with_them() {
+    for (queue_ms, is_sent) in [(69, true), (70, false)] {
+        let (mut member, leader) = member_at(1);
+        let holders = &mut Holders::new(&member.cx.committee, 0);
+        let mut is_sent_after = |nth: u64, queue_ms| {
+            member.set_time(nth * MEAN_MS);
+            holders.note_queues(|it| if it == leader { queue_ms } else { 50 }, nth * MEAN_MS);
+            holders.follow_leaders(&member.cx, [leader].into_iter().collect());
+            holders.appoint(&mut member.cx, false);
+            !holders.manifest_takers(member.cx.me).contains(leader)
+        };
+        let sent = [(1, 50), (2, queue_ms), (3, 50)].map(|(nth, ms)| is_sent_after(nth, ms));
+        assert_eq!(sent, [true, is_sent, is_sent]);
     }
 }
 
@@ -237,7 +280,7 @@ fn a_member_that_wakes_from_a_pause_blames_no_holder() {
             member.set_time(now_ms);
             let Member { cx, safety, mempool, .. } = member;
             let agreed_ms = safety.committed_state().log_time_ms + now_ms;
-            mempool.review_holders(cx, safety, (agreed_ms, DEADLINE_MS));
+            mempool.review_holders(cx, safety, MemberSet::default(), (agreed_ms, DEADLINE_MS));
         }
         assert_eq!(member.mempool.appointed(name.lane).unwrap()[1..], peers[..5]);
     }
