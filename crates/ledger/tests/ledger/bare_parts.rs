@@ -108,8 +108,8 @@ impl Holders for DistantPeers {}
 impl Batches for DistantPeers {
     fn read(&self, from: Height, _: u32) -> Run {
         self.highest_asked.send_modify(|it| *it = from.0.max(*it));
-        // The probe and the first of the turn show how large the batches are.
-        let due = if from.0 <= 2 { 0 } else { (from.0 + 100).min(self.log.len() as u64) };
+        // A turn starts slowly.
+        let due = if from.0 <= 300 { 0 } else { (from.0 + 100).min(self.log.len() as u64) };
         let (batch, mut asked) =
             (self.log[from.0 as usize - 1].clone(), self.highest_asked.subscribe());
         stream::once(
