@@ -1,6 +1,9 @@
 //! Two stores of the same batches, one in each directory. Each repairs the other (G24).
 
-use std::sync::Arc;
+use std::{
+    sync::Arc,
+    thread::{self, JoinHandle},
+};
 
 use larkspur_archive::PruningGate;
 use larkspur_chain::{IdIndex, Record, Source, UncertifiedBatch, Write};
@@ -13,6 +16,8 @@ use crate::poster::Source as _;
 /// The most batches, and about the most bytes, that are repaired at once. Each batch takes a thread.
 const REPAIR_BATCHES: usize = 32;
 const REPAIR_BYTES: usize = 16 << 20;
+/// So many entries take a millisecond to index, or to store the trees of, and are worth another thread.
+const ENTRIES_FOR_A_THREAD: u32 = 8_192;
 
 /// The reading side of one store.
 #[derive(Clone)]
@@ -55,6 +60,18 @@ impl Stores {
     pub(crate) fn unfilled_batches(&self) -> u64 {
         let newest = self.0[0].reader.newest().max(self.0[1].reader.newest());
         self.filled_to().map_or(0, |filled| newest.0.saturating_sub(filled.0).max(1))
+    }
+
+    /// Indexes a batch that is about to be committed. That is half of the work of the ledger's one writer.
+    pub(super) fn add_ids(&self, batch: &Batch) {
+        let [first, second] = &self.0;
+        thread::scope(|scope| {
+            match batch.header().count < ENTRIES_FOR_A_THREAD {
+                true => second.add_ids(batch),
+                false => _ = scope.spawn(|| second.add_ids(batch)),
+            }
+            first.add_ids(batch);
+        });
     }
 
     /// Only the first store keeps trees.
@@ -151,6 +168,36 @@ impl Stores {
             let (lacking, other) = (&self.0[lacking], &self.0[other]);
             lacking.repairer.wanted_unlike(&other.repairer).map(|height| (height, &other.reader))
         })
+    }
+}
+
+/// Stores the trees of one large commit while the next is written. Nothing needs to wait for them, as a
+/// look-up reads the whole batch if its tree is missing (W25).
+#[derive(Default)]
+pub(super) struct TreeWriter(Option<JoinHandle<()>>);
+
+impl TreeWriter {
+    pub(super) fn add(&mut self, stores: Stores, batches: Vec<Batch>) {
+        if batches.iter().map(|it| u64::from(it.header().count)).sum::<u64>()
+            < ENTRIES_FOR_A_THREAD.into()
+        {
+            return stores.add_trees(&batches);
+        }
+        self.finish();
+        self.0 = Some(thread::spawn(move || stores.add_trees(&batches)));
+    }
+
+    fn finish(&mut self) {
+        if let Some(adding) = self.0.take() {
+            adding.join().expect("writing does not panic");
+        }
+    }
+}
+
+/// The stores are closed only once the thread has let go of them.
+impl Drop for TreeWriter {
+    fn drop(&mut self) {
+        self.finish();
     }
 }
 
