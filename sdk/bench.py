@@ -9,6 +9,7 @@ Install both SDKs first, with --install. Each scenario is one process, and paylo
   presigned  the same as bulk, with the signing done beforehand
   helper     Python only: the same as bulk, with the signing done by a second process
   paced      bulk in TypeScript and helper in Python, open-loop at --rate; `ms` is from the due time
+  http_stream  TypeScript only: one ordered stream over HTTP, with 2,000 transactions waiting
   orders     decodes saved orders and pays them with one wallet, 2,000 calls at a time
   backlog    the same with all calls made at once
   relay      submits what someone else signed, so it checks the sender's signature and does not sign
@@ -74,10 +75,10 @@ def measure(options, scratch):
     short = max(options.seconds // 2, 1)
     lengths = {"sign": 1, "single": short, "bulk": options.seconds, "presigned": short}
     lengths |= {"helper": options.seconds, "paced": options.seconds, "relay": short, "verify": 0}
-    lengths |= {"orders": short, "backlog": short}
+    lengths |= {"orders": short, "backlog": short, "http_stream": 1}
     for language, results in report.items():
         for scenario, seconds in lengths.items():
-            if (language, scenario) != ("typescript", "helper"):
+            if (language, scenario) not in (("typescript", "helper"), ("python", "http_stream")):
                 process = start(language, scenario, seconds, options.rate, scratch)
                 results[scenario] = result_of(process)
     for language, result in follow_under_load(options, scratch).items():

@@ -135,6 +135,19 @@ const SCENARIOS = {
     return submitAll((first, count) => transactions.slice(first, first + count));
   },
 
+  async http_stream() {
+    const stream = new Client(committee, { httpOnly: true }).stream(sender);
+    await stream.submit(payload); // Connects.
+    const submitInTurn = async () => {
+      for (; left-- > 0;) if ((await stream.submit(payload)).status === "confirmed") confirmed++;
+    };
+    let [left, confirmed] = [total, 0];
+    const report = await measure(
+      async () => (await Promise.all(Array.from({ length: 2_000 }, submitInTurn)), confirmed),
+    );
+    return { ...report, failed: total - confirmed };
+  },
+
   orders: () => payOrders(2_000),
 
   backlog: () => payOrders(total),

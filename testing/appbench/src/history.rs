@@ -57,6 +57,9 @@ pub struct Args {
     /// Then time a new follower of this binary, while it reads the whole log. Repeat it to compare binaries
     #[arg(long, value_name = "BINARY")]
     copy_with: Vec<PathBuf>,
+    /// Pin the follower to these cores, as `taskset -c` takes them
+    #[arg(long, value_name = "LIST")]
+    follower_cores: Option<String>,
 }
 
 /// What the log has.
@@ -86,7 +89,7 @@ pub async fn run(args: Args) -> Result<Value> {
         spawn_blocking(move || write(&log, &own_committee, &fixture, &own_args)).await??;
 
     let start = |binary, name: &str, source: Option<&str>| {
-        let mut command = follower_command(binary, None);
+        let mut command = follower_command(binary, args.follower_cores.as_deref());
         command.arg("--committee").arg(dir.path().join("committee.json"));
         command
             .arg("--data")

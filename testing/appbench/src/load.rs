@@ -15,7 +15,7 @@ use rayon::prelude::*;
 use tokio::task::spawn_blocking;
 
 /// Transactions are signed a second's worth at a time, this many seconds ahead.
-const SECONDS_AHEAD: usize = 2;
+pub const SECONDS_AHEAD: usize = 2;
 const LIFETIME: Duration = Duration::from_secs(30);
 
 /// Where a transaction was confirmed, and how long after it was due.

@@ -15,7 +15,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::{
     asking,
-    load::{Load, keys},
+    load::{Load, SECONDS_AHEAD, key, keys},
     network::{self, DEADLINE, Network, Server, binary, follower_command},
 };
 
@@ -25,7 +25,7 @@ const RECENT: Duration = Duration::from_secs(3);
 
 /// Measure look-ups at a member and a follower, and settlement proofs at the ledger and a follower
 ///
-/// The load is played first. Its rate sets the size of a batch.
+/// The load is played first. Its rate sets the size of a batch. One last trial plays it again meanwhile.
 #[derive(clap::Args, Serialize)]
 pub struct Args {
     #[command(flatten)]
@@ -66,8 +66,26 @@ pub async fn run(args: Args) -> Result<Value> {
         });
     }
     report["by_position"]["follower_pruned_settlement"] =
-        json!(pruned(&network, confirmed, args.trial_seconds).await?);
+        json!(pruned(&network, confirmed.clone(), args.trial_seconds).await?);
+    report["by_id"]["follower_under_load"] = json!(under_load(&network, confirmed, &args).await?);
     Ok(report)
+}
+
+/// Asks the follower while the load is played again.
+async fn under_load(
+    network: &Network,
+    confirmed: Arc<Vec<(TxId, Position)>>,
+    args: &Args,
+) -> Result<asking::Trial> {
+    let (rate, seconds, follower) = (args.network.rate, args.trial_seconds, &network.follower);
+    let make = |number| (key(number % 1_000), vec![0; PAYLOAD_BYTES]);
+    let load = Load { count: rate * (seconds + 2), rate, make, sent: |_, _, _| () };
+    let questions = asking::at_random(confirmed, asking::BY_ID_AND_POSITION[0].1);
+    let (_, trial) = tokio::try_join!(load.play(&network.client), async {
+        sleep(Duration::from_secs(SECONDS_AHEAD as u64 + 1)).await;
+        asking::saturate(&follower.api.url, &questions, seconds, || follower.usage()).await
+    })?;
+    Ok(trial)
 }
 
 /// Asks a follower that has these transactions only in an archive, which a further one writes first.
