@@ -10,7 +10,7 @@ use std::{
         atomic::{AtomicBool, Ordering::Relaxed},
         mpsc,
     },
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use bytes::Bytes;
@@ -20,7 +20,10 @@ use larkspur_proof::{
 use lru::LruCache;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::runtime::{Builder, Runtime};
+use tokio::{
+    runtime::{Builder, Runtime},
+    time::Instant,
+};
 
 use crate::{Error, client::Client, wire};
 
@@ -92,8 +95,10 @@ impl RemoteKey {
         let public = key.clone();
         let sign = move |message: &[u8]| {
             let (signer, key, message) = (signer.clone(), key.clone(), message.to_vec());
-            wait_for(async move { signer.insist(&key, &message).await })
-                .unwrap_or_else(|error| match stop(error) {})
+            wait_for(async move {
+                insist(&signer.last_signed, || signer.as_ledger(&key, &message)).await
+            })
+            .unwrap_or_else(|error| match stop(error) {})
         };
         Ok(LedgerSecret::elsewhere(public, seed, successions, Arc::new(sign)))
     }
@@ -199,23 +204,26 @@ impl Signer<Bytes> {
         let verify = |it: Vec<u8>| ready(key.verify_bytes(message, &it).then(|| it.into()));
         self.sign(message, verify).await
     }
+}
 
-    /// It gives up only if no other call succeeds either. Otherwise strangers could stop the ledger, by
-    /// asking for more proofs than a KMS's quota allows.
-    async fn insist(&self, key: &LedgerKey, message: &[u8]) -> Result<Bytes, Error> {
-        let began = Instant::now();
-        loop {
-            match self.as_ledger(key, message).await {
-                Err(error @ (Error::Unavailable(..) | Error::File(..)))
-                    if began.max(*self.last_signed.lock()).elapsed() < LEDGER_PATIENCE =>
-                {
-                    if !IS_LEDGER_WAITING.swap(true, Relaxed) {
-                        tracing::warn!(%error, "the ledger waits for its signer");
-                    }
-                    tokio::time::sleep(RETRY_PAUSE).await;
+/// Repeats a call for the ledger's key. It gives up only if no other call succeeds either. Otherwise
+/// strangers could stop the ledger, by asking for more proofs than a KMS's quota allows.
+async fn insist<F: Future<Output = Result<Bytes, Error>>>(
+    last_signed: &Mutex<Instant>,
+    call: impl Fn() -> F,
+) -> Result<Bytes, Error> {
+    let began = Instant::now();
+    loop {
+        match call().await {
+            Err(error @ (Error::Unavailable(..) | Error::File(..)))
+                if began.max(*last_signed.lock()).elapsed() < LEDGER_PATIENCE =>
+            {
+                if !IS_LEDGER_WAITING.swap(true, Relaxed) {
+                    tracing::warn!(%error, "the ledger waits for its signer");
                 }
-                signed => return signed.inspect(|_| IS_LEDGER_WAITING.store(false, Relaxed)),
+                tokio::time::sleep(RETRY_PAUSE).await;
             }
+            signed => return signed.inspect(|_| IS_LEDGER_WAITING.store(false, Relaxed)),
         }
     }
 }
@@ -232,4 +240,39 @@ fn wait_for<T: Send + 'static>(call: impl Future<Output = T> + Send + 'static) -
     let (answer, answered) = mpsc::sync_channel(1);
     CALLS.spawn(async move { answer.send(call.await).ok() });
     answered.recv().expect("the runtime never stops")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How long a call that is always over the quota is repeated, while others succeed for `busy`.
+    async fn repeated_for(busy: Duration) -> Duration {
+        let (began, last_signed) = (Instant::now(), Mutex::new(Instant::now()));
+        let over_quota = || {
+            if began.elapsed() <= busy {
+                *last_signed.lock() = Instant::now();
+            }
+            ready(Err(Error::Unavailable("kms".into(), "429 Too Many Requests".into())))
+        };
+        assert!(insist(&last_signed, over_quota).await.is_err());
+        began.elapsed()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_ledger_stops_only_once_its_signer_has_signed_nothing_at_all_for_20_s() {
+        let hour = Duration::from_secs(3_600);
+        assert_eq!(repeated_for(Duration::ZERO).await, LEDGER_PATIENCE);
+        assert_eq!(repeated_for(hour).await, hour + LEDGER_PATIENCE);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_ledger_that_has_long_been_idle_still_waits_for_its_signer() {
+        let last_signed = Mutex::new(Instant::now());
+        tokio::time::sleep(10 * LEDGER_PATIENCE).await;
+        let back_at = Instant::now() + LEDGER_PATIENCE / 2;
+        let down = || Error::Unavailable("kms".into(), "it is restarting".into());
+        let call = || ready((Instant::now() >= back_at).then(Bytes::new).ok_or_else(down));
+        assert!(insist(&last_signed, call).await.is_ok());
+    }
 }
