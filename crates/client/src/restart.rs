@@ -15,9 +15,6 @@ use crate::{Client, Error, ledger::POLL_EVERY};
 
 /// How often a client's waits, all together, look for a window.
 const LOOK_EVERY: Duration = Duration::from_secs(1);
-/// A working committee absorbs each round before the next closes. So a wait reads no rounds until this
-/// many have closed beyond the settled head.
-const STALLED_ROUNDS: u64 = 3;
 const PRESENTED_AT_ONCE: usize = 16;
 
 /// What a client has found of restarts.
@@ -32,6 +29,10 @@ pub(crate) struct Lookout {
 }
 
 impl Client {
+    /// A working committee absorbs each round before the next closes. So a wait looks for no window
+    /// until this many have closed beyond the settled head.
+    pub const STALLED_ROUNDS: u64 = 3;
+
     /// The windows of the restarts that have been announced and are not over, oldest first. There are
     /// none on a healthy network. While one [is open](Window::is_open), [`Self::present`] every
     /// pre-confirmation that has not settled.
@@ -69,7 +70,7 @@ impl Client {
     /// The same as of a verified round, for a caller that polls the ledger anyway. It reads nothing
     /// unless settlement has stalled, so it may find a window two rounds late.
     pub async fn windows_if_stalled(&self, newest: &RoundHeader) -> Result<Vec<Window>, Error> {
-        if newest.round < newest.settled_head.round.plus(STALLED_ROUNDS) {
+        if newest.round < newest.settled_head.round.plus(Self::STALLED_ROUNDS) {
             return Ok(Vec::new());
         }
         self.read_windows(&mut *self.network.lookout.lock().await, newest).await

@@ -57,6 +57,8 @@ pub enum WalletError {
 /// Pays each [`Order`] at most once, however many processes pay it, and wherever they crash.
 ///
 /// Each call ends within the client's [`deadline`](crate::Options::deadline), and may be dropped at any time.
+/// One that waits for the ledger logs a warning if a restart's window is open. A wallet keeps no proofs, so
+/// [present](Client::present) those that you have saved.
 pub struct Wallet {
     client: Client,
     key: SenderKey,
@@ -241,7 +243,13 @@ impl Attempt<'_> {
                 Fate::Unknown => None,
             })
         };
-        self.unless_failed(if waits { poll(once).await.map(Some) } else { once().await })
+        if !waits {
+            return self.unless_failed(once().await);
+        }
+        tokio::select! {
+            decision = poll(once) => self.unless_failed(decision.map(Some)),
+            never = self.wallet.client.mind_restarts(None) => match never {},
+        }
     }
 
     async fn look_up(&self) -> Option<Decision> {

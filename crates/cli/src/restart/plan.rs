@@ -72,9 +72,7 @@ pub async fn run(args: Args, output: Output) -> Result {
     args.copies.into_iter().for_each(|copies| file.set_copies(copies));
     let round_ms = ledger.client.ledger_status().await.map_err(explain)?.round_length.as_millis();
     let window_ms = u64::from(args.window) * 1_000;
-    // A tenth fewer than fit, as rounds may close a little late.
-    let rounds = (u128::from(window_ms) * 9 / 10 / round_ms.max(1)).max(MIN_ROUNDS);
-    let window = (window_ms, rounds.try_into().unwrap_or(u32::MAX));
+    let window = (window_ms, rounds_in(window_ms, round_ms));
     let contents = (serde_json::to_vec(&file)?.into(), survivors.encodings());
     let expiry_ms = now_ms() + u64::from(args.expires_in) * 1_000;
     let plan = RestartPlan::new(&current, contents, window, expiry_ms);
@@ -177,5 +175,23 @@ impl fmt::Display for Summary {
         )?;
         writeln!(f, "The next committee has {members} members.\n")?;
         self.changes.iter().try_for_each(|change| writeln!(f, "  {change}"))
+    }
+}
+
+/// A tenth fewer than fit, as rounds may close a little late.
+fn rounds_in(window_ms: u64, round_ms: u128) -> u32 {
+    let rounds = (u128::from(window_ms) * 9 / 10 / round_ms.max(1)).max(MIN_ROUNDS);
+    rounds.try_into().unwrap_or(u32::MAX)
+}
+
+#[cfg(test)]
+mod tests {
+    use larkspur_client::Client;
+
+    #[test]
+    fn a_window_that_is_shorter_than_a_round_leaves_a_wait_time_to_find_it_and_present() {
+        let rounds = super::rounds_in(60_000, 720_000);
+        assert!(u64::from(rounds) > Client::STALLED_ROUNDS + 1, "{rounds}");
+        assert_eq!(super::rounds_in(3_600_000, 60_000), 54);
     }
 }
