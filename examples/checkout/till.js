@@ -46,7 +46,7 @@ export class Till {
       order.paid = paid;
     } catch (error) {
       // These say nothing against the proof.
-      if (error instanceof Refusal || error.code === "wrong_epoch") {
+      if (error instanceof Refusal || error.mayNeedClosingProofs) {
         return refuse("the till is offline: show the same file again");
       }
       if (error instanceof ProofError) return refuse(error.message);

@@ -46,17 +46,19 @@ export async function fetchStatus(client: Client): Promise<Status> {
     // The page has no Ethereum node, and shows nothing that it has not verified.
     settled:
       settled && !client.committee.ledger.contract
-        ? verifyFinalRound(client.committees, bytes(settled.final_round))
+        ? await catchingUp(client, () =>
+            verifyFinalRound(client.committees, bytes(settled.final_round)),
+          )
         : undefined,
   };
 }
 
-/** Verifies again with the server's closing proofs, if the epoch is not known. */
+/** Verifies again with the server's closing proofs, if the epoch or the ledger's key is not known. */
 export async function catchingUp<T>(client: Client, verify: () => T): Promise<T> {
   try {
     return verify();
   } catch (error) {
-    if (!(error instanceof ProofError && error.code === "wrong_epoch")) throw error;
+    if (!(error instanceof ProofError && error.mayNeedClosingProofs)) throw error;
     // Without them, the error says what is needed.
     await client.refreshCommittees().catch(() => {});
     return verify();

@@ -11,7 +11,8 @@ use futures::{
 };
 use larkspur_api::{Code, Refusal};
 use larkspur_proof::{
-    Batch, CertifiedHeader, ClosingProof, Committees, Header, Height, Round, codec::Codec,
+    Batch, CertifiedHeader, ClosingProof, Committees, Error as Flaw, FinalRound, Header, Height,
+    Round, codec::Codec,
 };
 use object_store::ObjectStoreExt;
 
@@ -237,9 +238,24 @@ impl Archive {
     /// caller must check it against a node.**
     pub async fn round(&self, round: Round) -> Result<SettlingRound, Error> {
         let stored = self.unverified_round(round).await?;
-        match stored.inbox.round.verify(&self.committee(u64::MAX)) {
-            Ok(()) | Err(larkspur_proof::Error::NeedsChain) => Ok(stored),
+        match self.verify_round(&stored.inbox.round).await? {
+            Ok(()) | Err(Flaw::NeedsChain) => Ok(stored),
             Err(error) => Err(Fault::foreign(error).of(Object::Round(round))),
+        }
+    }
+
+    /// The verdict on the ledger's signature, once the closing proofs that its key needs have been read.
+    pub(crate) async fn verify_round(&self, round: &FinalRound) -> Result<Result<(), Flaw>, Error> {
+        loop {
+            let newest = self.committee(u64::MAX);
+            let verdict = round.verify(&newest);
+            if verdict != Err(Flaw::UnknownLedgerKey) {
+                return Ok(verdict);
+            }
+            match self.learn_closing(newest.epoch()).await {
+                Err(Error { fault: Fault::Missing, .. }) => return Ok(verdict),
+                learnt => learnt?,
+            }
         }
     }
 

@@ -203,12 +203,7 @@ impl Archive {
         }
         // The ledger may have signed it again, as with a later key.
         if theirs.inbox != ours.inbox {
-            theirs
-                .inbox
-                .round
-                .verify(&self.committee(u64::MAX))
-                .map_err(Fault::foreign)
-                .about(object)?;
+            self.verify_round(&theirs.inbox.round).await?.map_err(Fault::foreign).about(object)?;
         }
         if theirs.before.count() > ours.before.count() {
             return Err(Fault::partial_round().of(object));

@@ -18,7 +18,7 @@ use larkspur_api::{
     Channel, Code, MAX_CLOSINGS_BYTES, Refusal,
     v1::{self, epochs_client::EpochsClient},
 };
-use larkspur_proof::{ClosingProof, Committee, Committees, Digest};
+use larkspur_proof::{ClosingProof, Committee, Committees, Digest, Error as Flaw, FinalRound};
 use tokio::{
     sync::Mutex,
     time::{Instant, timeout_at},
@@ -68,6 +68,18 @@ impl Client {
     /// It fails if none of them answers, or at [rival ones](Contradiction::RivalClosings).
     pub async fn refresh_committees(&self) -> Result<Committees, Error> {
         self.network.ask_everyone(|_| false).await.map(|_| self.committees())
+    }
+
+    /// Waits until the ledger has been asked for closing proofs, for a second at most. Until then, the
+    /// client may not know that the pinned keys have been retired.
+    pub async fn give_the_ledger_a_head_start(&self) {
+        self.network.give_the_ledger_a_head_start().await;
+    }
+
+    /// Whether the ledger has retired the key that signed `round`. That key may have leaked, and can
+    /// still sign any round that is dated before then, so the round proves nothing against a log (H16).
+    pub fn is_by_retired_key(&self, round: &FinalRound) -> bool {
+        round.signature.is_by_retired_key(&self.network.certificates.newest())
     }
 
     /// Fetches the closing proofs that a proof of `epoch` needs. Once this has succeeded, a proof that
@@ -169,11 +181,36 @@ impl Network {
         if epoch <= self.certificates.newest().epoch() {
             return Ok(());
         }
-        let asked = self.ask_everyone(|it| it.epoch() >= epoch).await.and_then(|is_newest_open| {
-            let why = "too few members have answered to show that there are none";
-            is_newest_open.then_some(()).ok_or(Refusal::new(Code::Unreachable, why).into())
-        });
-        self.unless_unanswered(epoch, asked)
+        self.unless_unanswered(epoch, self.ask_a_quorum(|it| it.epoch() >= epoch).await)
+    }
+
+    /// Verifies what the ledger has signed. A signature carries only the latest successions, so its
+    /// key may need closing proofs (H15). Without a quorum's word that there are none, it is not false.
+    pub async fn with_ledger_keys<T: Send>(
+        &self,
+        verify: impl Fn(&Committees) -> Result<T, Flaw> + Sync,
+    ) -> Result<T, Error> {
+        let verify = || verify(&self.certificates.committees());
+        let is_unknown = |it: &Result<T, Flaw>| matches!(it, Err(Flaw::UnknownLedgerKey));
+        let first = verify();
+        if !is_unknown(&first) {
+            return Ok(first?);
+        }
+        match (self.ask_a_quorum(|_| !is_unknown(&verify())).await, verify()) {
+            (Err(error), again) if is_unknown(&again) => {
+                self.check_running()?;
+                let why = format!("cannot get the closing proofs for the ledger's key ({error})");
+                Err(Refusal::new(Code::Unreachable, why).into())
+            }
+            (_, again) => Ok(again?),
+        }
+    }
+
+    /// [`Self::ask_everyone`], which fails unless a quorum has shown that its epoch is open.
+    async fn ask_a_quorum(&self, is_enough: impl Fn(&Committee) -> bool) -> Result<(), Error> {
+        let why = "too few members have answered to show that there are none";
+        let is_newest_open = self.ask_everyone(is_enough).await?;
+        is_newest_open.then_some(()).ok_or(Refusal::new(Code::Unreachable, why).into())
     }
 
     /// The server's own code is not passed on, as a caller would take it to be about its transaction.

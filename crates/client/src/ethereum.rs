@@ -55,10 +55,10 @@ pub(crate) struct OnContract {
 
 impl Client {
     /// Checks a proof, and returns its position. With the stand-in ledger, and for any
-    /// pre-confirmation, that is done offline. On Ethereum it asks [the node](crate::Options::ethereum),
-    /// and fails with [`Code::CatchingUp`] if the round or slot is not final there.
+    /// pre-confirmation, that is done offline, unless the ledger's key needs closing proofs.
+    /// On Ethereum it asks [the node](crate::Options::ethereum), and fails with [`Code::CatchingUp`]
+    /// if the round or slot is not final there.
     pub async fn verify_inclusion(&self, inclusion: &Inclusion) -> Result<Position, Error> {
-        let known = self.committees();
         match (inclusion, inclusion.round()) {
             (Inclusion::Accepted(receipt), _) if self.is_on_ethereum() => {
                 match self.node()?.slot(receipt.id).await?.position {
@@ -68,17 +68,17 @@ impl Client {
                 }
             }
             (_, Some(round)) if self.is_on_ethereum() => {
-                Ok(inclusion
-                    .verify_on_chain(&known, &self.final_digest(round.header.round).await?)?)
+                let digest = self.final_digest(round.header.round).await?;
+                Ok(inclusion.verify_on_chain(&self.committees(), &digest)?)
             }
-            _ => Ok(inclusion.verify_with(&known)?),
+            _ => self.network.with_ledger_keys(|known| inclusion.verify_with(known)).await,
         }
     }
 
     /// The same for a round.
     pub async fn verify_round(&self, round: &FinalRound) -> Result<(), Error> {
         if !self.is_on_ethereum() {
-            return Ok(round.verify(&self.network.certificates.newest())?);
+            return self.network.with_ledger_keys(|known| round.verify(known.newest())).await;
         }
         Ok(round
             .verify_on_chain(self.committee(), &self.final_digest(round.header.round).await?)?)

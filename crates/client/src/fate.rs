@@ -66,10 +66,10 @@ impl Client {
         if proof.transaction.id() != transaction.id() {
             return Err(Error::UNRELATED_PROOF);
         }
-        match proof.verify(&self.network.certificates.newest()) {
+        match self.network.with_ledger_keys(|known| proof.verify(known.newest())).await {
             Ok(()) => Ok(Fate::Dead(proof.into())),
-            Err(larkspur_proof::Error::Premature) => Ok(Fate::Unknown),
-            Err(error) => Err(error.into()),
+            Err(Error::FalseProof(larkspur_proof::Error::Premature)) => Ok(Fate::Unknown),
+            Err(error) => Err(error),
         }
     }
 

@@ -75,13 +75,13 @@ impl Client {
         let (id, forced) = match response.outcome.ok_or(Error::UNRELATED_PROOF)? {
             force_response::Outcome::Receipt(bytes) => {
                 let receipt = ForcedReceipt::from_bytes(bytes)?;
-                receipt.verify(&self.network.certificates.newest())?;
+                self.network.with_ledger_keys(|known| receipt.verify(known.newest())).await?;
                 (receipt.id, Forced::Accepted(receipt))
             }
             force_response::Outcome::SettlementProof(bytes) => {
                 let proof = SettlementProof::from_bytes(bytes)?;
                 self.catch_up_with_ledger(&proof.header).await?;
-                proof.verify_with(&self.committees())?;
+                self.network.with_ledger_keys(|known| proof.verify_with(known)).await?;
                 (proof.id, Forced::Settled(Box::new(proof)))
             }
         };

@@ -47,7 +47,7 @@ impl Client {
             let heights = by_height.keys().take(MAX_SETTLE_HEIGHTS).map(|it| it.0).collect();
             let Some((round, paths)) = self.header_paths(heights).await? else { break };
             let newest = self.network.certificates.newest();
-            if round.signature.is_by_retired_key(&newest) {
+            if self.is_by_retired_key(&round) {
                 return Err(RetiredKey.into());
             }
             let (count, root) = (round.header.settled_height.0, round.header.settled_root);

@@ -40,6 +40,10 @@ impl Shared {
 
     /// For a round in a source's status. It waits for no repair, as the next status has it again.
     pub(crate) async fn compare_round(self: &Arc<Self>, round: FinalRound) -> Result<(), Error> {
+        self.client.give_the_ledger_a_head_start().await;
+        if self.client.is_by_retired_key(&round) {
+            return Ok(());
+        }
         match self.off_thread(move |shared| shared.check_settlement(&round)).await {
             Err(Error::Log(error)) if error.is_damaged_or_unread() => Ok(()),
             outcome => outcome,

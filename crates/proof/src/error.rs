@@ -116,9 +116,12 @@ pub enum Error {
 }
 
 impl Error {
-    /// Whether the bytes name a later epoch than the verifier knows. They may verify once it has
-    /// [learnt](crate::Committees::learn) the closing proofs that lead there.
+    /// Whether the bytes name a later epoch, or a later key of the ledger, than the verifier knows.
+    /// They may verify once it has [learnt](crate::Committees::learn) the closing proofs that lead there.
     pub fn needs_closing_proofs(&self) -> bool {
-        matches!(self, Self::WrongEpoch { found, expected } if found > expected)
+        match self {
+            Self::WrongEpoch { found, expected } => found > expected,
+            _ => *self == Self::UnknownLedgerKey,
+        }
     }
 }

@@ -61,6 +61,20 @@ impl Fixture {
         })
     }
 
+    /// The ledger's key of this number. All but the first are ML-DSA-65.
+    pub fn ledger_key(&self, number: u8) -> crate::LedgerSecret {
+        (1..=number).fold(self.ledger.clone().into(), |key, number| {
+            let next = key.successor(self.committee.network(), Scheme::MlDsa65, &[number; 32]);
+            next.expect("any key may become that scheme")
+        })
+    }
+
+    /// Has `file` name [that key](Self::ledger_key), and so retire the earlier ones.
+    pub fn name_ledger_key(&self, file: &mut CommitteeFile, number: u8) {
+        let key = self.ledger_key(number);
+        file.set_ledger_key(key.public(), key.successions().to_vec());
+    }
+
     /// The same members, with certifying keys of ML-DSA-65.
     pub fn with_ml_dsa(&self) -> Self {
         let mut file = self.committee.file().clone();

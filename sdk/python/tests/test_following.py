@@ -16,9 +16,10 @@ from unittest.mock import AsyncMock
 
 import grpc
 import pytest
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from py_arkworks_bls12381 import G1Point, Scalar
 from test_byzantine import answers, confirms, feeds, finds, looks_up, refuses
-from test_epochs import EPOCH_VERIFIERS, EPOCHS, epoch_vector
+from test_epochs import EPOCH_VERIFIERS, EPOCHS, KEYS, TRUSTED, epoch_vector
 
 from larkspur import (
     Client,
@@ -37,9 +38,9 @@ from larkspur import (
     Wallet,
     _catch_up,
 )
-from larkspur._crypto import SIG, tagged_hash
+from larkspur._crypto import SIG, tagged, tagged_hash
 from larkspur._rpc import Server
-from larkspur.v1 import epochs_pb2, ledger_pb2
+from larkspur.v1 import common_pb2, epochs_pb2, ledger_pb2
 
 # By epoch, the seeds of the members that certify.
 SIGNERS = {1: [0, 1, 2], 2: [2, 3, 4, 5, 6], 3: [9, 10, 11]}
@@ -107,6 +108,28 @@ def gives(closings: list[bytes]) -> dict[str, Any]:
         return epochs_pb2.ClosingsResponse(closing_proofs=proofs).SerializeToString()
 
     return {"Closings": grpc.unary_unary_rpc_method_handler(page)}
+
+
+def streams(method: str, *responses: Any) -> dict[str, Any]:
+    async def call(_request: bytes, _: object) -> AsyncIterator[bytes]:
+        for response in responses:
+            yield response.SerializeToString()
+        await asyncio.Future()
+
+    return {method: grpc.unary_stream_rpc_method_handler(call)}
+
+
+async def client_of(stack: AsyncExitStack, trusted: Any, services: dict[str, Any]) -> Client:
+    """One server stands for the ledger and every member."""
+    server = grpc.aio.server()
+    url = f"http://127.0.0.1:{server.add_insecure_port('127.0.0.1:0')}"
+    for name, methods in services.items():
+        handler = grpc.method_handlers_generic_handler(f"larkspur.v1.{name}", methods)
+        server.add_generic_rpc_handlers([handler])
+    await server.start()
+    stack.push_async_callback(server.stop, None)
+    stack.push_async_exit(client := Client(trusted, only(url, ledger_url=url)))
+    return client
 
 
 Start = Callable[[int, int], Awaitable[tuple[Story, list[str]]]]
@@ -359,3 +382,35 @@ async def test_a_till_that_times_its_checks_out_sells_while_the_ledger_is_silent
                     assert (await asyncio.wait_for(sell(held.encoded), 1)).proof == held
                     return
     pytest.fail("every check timed out")
+
+
+async def test_a_confirmation_from_before_the_pinned_epoch_is_only_the_members_word() -> None:
+    old = epoch_vector("preconfirmations", "of the first epoch")
+    old = EPOCH_VERIFIERS["1"].preconfirmation(old)
+    async with AsyncExitStack() as stack:
+        later = EPOCH_VERIFIERS["3"].committee
+        client = await client_of(stack, later, {"Member": confirms(old)})
+        outcome = await client.submit(old.transaction)
+    assert isinstance(outcome, Unknown) and outcome.last_refusal.code == "already_sequenced"
+
+
+@pytest.mark.parametrize("is_retired", [False, True])
+async def test_a_round_by_a_retired_key_does_not_stop_a_feed(is_retired: bool) -> None:
+    closing = bytes.fromhex(TRUSTED["keys_1_to_2"]["closing_proofs"])
+    trusted = Committees(EPOCH_VERIFIERS["keys_1"].committee, closing * is_retired)
+    certified = EPOCH_VERIFIERS["keys_1"].certified_header(closing[5 : 5 + DATA])
+    genuine = next(it for it in KEYS["final_rounds"] if it["name"].endswith("by the retired key"))
+    # It settles an earlier height at this header's time.
+    header = bytes.fromhex(genuine["hex"])[:-72] + certified.header.log_time_ms.to_bytes(8)
+    thief = Ed25519PrivateKey.from_private_bytes(bytes([255] * 32))
+    forged = header + thief.sign(tagged(b"round", tagged_hash(b"round", header)))
+    items = {"final_round": forged}, {"certified_header": certified.encoded}
+    member = streams("Follow", *(common_pb2.FollowResponse(**it) for it in items))
+    async with AsyncExitStack() as stack, asyncio.timeout(60):
+        client = await client_of(stack, trusted, {"Member": member})
+        feed = await stack.enter_async_context(aclosing(client.follow_headers(3)))
+        if is_retired:
+            assert await anext(feed) == certified
+        else:
+            with pytest.raises(SafetyViolation):
+                await anext(feed)

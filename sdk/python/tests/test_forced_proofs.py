@@ -63,7 +63,7 @@ def script_node(monkeypatch, slot_round, refuse=lambda *_: None):
 
 def client_with_an_open_slot(monkeypatch, follower):
     script_node(monkeypatch, slot_round=2)
-    monkeypatch.setattr("larkspur._client._FOLLOWER_HEAD_START_S", 0)
+    monkeypatch.setattr("larkspur._ledger_calls._FOLLOWER_HEAD_START_S", 0)
     monkeypatch.setattr(Client, "_served_inclusion", follower)
     members = dict.fromkeys(range(len(COMMITTEE.members)), NOBODY)
     return Client(COMMITTEE, Options(ethereum_url=NOBODY, ledger_url=NOBODY, member_urls=members))

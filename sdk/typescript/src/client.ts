@@ -23,9 +23,9 @@ import { Committees, type Trusted } from "./proof/epochs.js";
 import { ensure } from "./proof/error.js";
 import { findEvidence } from "./proof/evidence.js";
 import { asFinal, type CertificateKind } from "./proof/header.js";
-import { type Preconfirmation, upgraded } from "./proof/preconfirmation.js";
+import { decodePreconfirmation, type Preconfirmation, upgraded } from "./proof/preconfirmation.js";
 import type { Transaction } from "./proof/transaction.js";
-import { type Code, isFinal, type Refusal } from "./refusal.js";
+import { type Code, confirmedEarlier, isFinal, type Refusal } from "./refusal.js";
 import type { RemoteSender, Sender } from "./sender.js";
 import { Slots } from "./slots.js";
 import { abortable, type Call, type Submitter, type Token } from "./transport.js";
@@ -290,9 +290,13 @@ export class Client {
 
   #post(posts: Posts, transaction: Transaction): Call<Preconfirmation> {
     const { url } = posts;
-    return abortable(async (signal) =>
-      this.#verify(url, transaction.id, this.#certificate, await posts.submit(transaction, signal)),
-    );
+    return abortable(async (signal) => {
+      const body = await posts.submit(transaction, signal);
+      return this.#verify(url, transaction.id, this.#certificate, body).catch((error: unknown) => {
+        const { header } = decodePreconfirmation(binary(body, "preconfirmation")).certified;
+        throw header.epoch < this.committees.pinned.epoch ? confirmedEarlier() : error;
+      });
+    });
   }
 
   #request(url: string, path: string, key: Key): Call<Preconfirmation> {

@@ -5,8 +5,9 @@
 import { binary, getAndClose, open, readJson } from "./http.js";
 import type { Committee } from "./proof/committee.js";
 import { type Committees, decodeClosingProofs } from "./proof/epochs.js";
-import { ensure } from "./proof/error.js";
+import { ensure, ProofError } from "./proof/error.js";
 import { findEvidence } from "./proof/evidence.js";
+import type { FinalRound } from "./proof/settlement.js";
 import { Refusal } from "./refusal.js";
 import { within } from "./time.js";
 import { Verifier } from "./verifier.js";
@@ -71,6 +72,22 @@ export class Epochs {
       () => this.catchUp(url),
       () => this.#headStart,
     );
+  }
+
+  /** Verifies what `url` has shown, with its closing proofs if an epoch or the ledger's key is new. */
+  verified<T>(url: string, verify: () => T | Promise<T>): Promise<T> {
+    return verifyOrLearn(verify, () => this.catchUp(url));
+  }
+
+  /** The same for what the caller has brought. */
+  verifiedByAnyone<T>(memberUrls: readonly string[], verify: () => T): Promise<T> {
+    return verifyOrLearn(verify, () => this.askEveryone(memberUrls));
+  }
+
+  /** Whether the ledger has retired the key of `round`, which may have leaked since (H16). */
+  async isByRetiredKey(round: FinalRound): Promise<boolean> {
+    await this.#headStart;
+    return this.committees.newest.hasRetiredSigner(round.signature);
   }
 
   /** Throws once two closing proofs for one epoch have stopped the verifier. */
@@ -203,5 +220,18 @@ export class Epochs {
         this.committees.learnOne(proof);
       }
     }
+  }
+}
+
+async function verifyOrLearn<T>(
+  verify: () => T | Promise<T>,
+  learn: () => Promise<void>,
+): Promise<T> {
+  try {
+    return await verify();
+  } catch (error) {
+    if (!(error instanceof ProofError && error.mayNeedClosingProofs)) throw error;
+    await learn();
+    return verify();
   }
 }

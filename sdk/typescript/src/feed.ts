@@ -132,7 +132,7 @@ export class Feed {
     const path =
       (senders ? `/v1/excerpts?senders=${senders}` : `/v1/feed?headers_only=${headersOnly}`) + from;
     const verifier = this.epochs.verifierOf(url);
-    const parse = (body: Json) => this.#parse(body, verifier);
+    const parse = (body: Json) => this.#parse(url, body, verifier);
     return new Source(url, { path, firstHeight, everyMs, signal, parse });
   }
 
@@ -163,11 +163,12 @@ export class Feed {
     }
   }
 
-  #parse(body: Json, verifier: Verifier): Line {
+  async #parse(url: string, body: Json, verifier: Verifier): Promise<Line> {
+    const verifyRound = () => verifyFinalRound(verifier.committee, binary(body, "final_round"));
     const round = this.#isOnEthereum
       ? this.#watch.fromNode
       : body.type === "round"
-        ? verifyFinalRound(verifier.committee, binary(body, "final_round"))
+        ? await this.epochs.verified(url, verifyRound)
         : undefined;
     const hasData = body.type === "batch" && !this.options.headersOnly;
     const data = hasData ? this.#data(body, verifier) : undefined;
@@ -204,7 +205,8 @@ export class Feed {
       if (round && round.round > this.#round) {
         yield* this.#accept(run.splice(0));
         this.#round = round.round;
-        this.#settlement.addRound(round);
+        // A retired key can still sign any round that is dated early enough.
+        if (!(await this.epochs.isByRetiredKey(round))) this.#settlement.addRound(round);
         yield* this.#settlement.proved();
       }
       if (body.type !== "batch") continue;

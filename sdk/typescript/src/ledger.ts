@@ -171,20 +171,24 @@ export class Ledger {
     return this.committees.newest;
   }
 
-  /** Verifies a `.lksp` or `.lkfp` file. It asks nobody but the Ethereum node, if there is one. */
+  /**
+   * Verifies a `.lksp` or `.lkfp` file, with any closing proofs fetched, and the Ethereum node asked. A
+   * `Refusal` says nothing against the proof.
+   */
   async verify(bytes: Uint8Array, options: CallOptions = {}): Promise<LedgerProof> {
     expectBytes(bytes, "the proof");
     const isForced = new TextDecoder().decode(bytes.subarray(0, 4)) === "LKFP";
     const verify = isForced ? verifyForcedProof : verifySettlementProof;
     const [node, round] = [this.#node, claimedRound(bytes, true)];
     const digest = node && (await this.#insist(options, (signal) => node.digest(round, signal)));
-    return verify(this.committees, bytes, digest);
+    const check = () => verify(this.committees, bytes, digest);
+    return this.#epochs.verifiedByAnyone(this.#memberUrls(), check);
   }
 
   /**
    * `verifyPayment`, with any closing proofs fetched, and the Ethereum node asked. A pre-confirmation by
-   * a retired committee must be recent, or settled. A `Refusal`, or the code `wrong_epoch`, says
-   * nothing against the proof.
+   * a retired committee must be recent, or settled. A `Refusal`, or a `ProofError` that
+   * `mayNeedClosingProofs`, says nothing against the proof.
    */
   async verifyPayment(
     proof: Uint8Array,
@@ -229,13 +233,7 @@ export class Ledger {
       claimed &&
       (await this.#insist(options, (signal) => node.digest(claimed.round, signal)));
     const verify = () => verifyPayment(this.committees, proof, { roundDigest, ...expected });
-    try {
-      return verify();
-    } catch (error) {
-      if (!(error instanceof ProofError && error.code === "wrong_epoch")) throw error;
-      await this.#epochs.askEveryone(this.#memberUrls());
-      return verify();
-    }
+    return this.#epochs.verifiedByAnyone(this.#memberUrls(), verify);
   }
 
   /**
@@ -420,12 +418,12 @@ export class Ledger {
       const asked = [...heights.subarray(done, done + MAX_SETTLE_HEIGHTS)];
       const answer = await this.#call("not_found", options, async (url, signal) => {
         const body = await readJson(await open(url, `/v1/settlements?heights=${asked}`, signal));
-        const round = await this.#verifiedRound(binary(body, "final_round"), signal);
+        const round = await this.#verifiedRound(url, binary(body, "final_round"), signal);
         const paths = body.header_paths;
         const fits = Array.isArray(paths) && paths.length >= 1 && paths.length <= asked.length;
         ensure(fits, "malformed", "the answer has no path, or too many");
         const join = joiner(round, body);
-        return this.#catchingUp(url, async () =>
+        return this.#epochs.verified(url, async () =>
           (paths as unknown[]).map((path, number) => {
             const batch = byHeight.get(asked[number]!)!;
             const proofs = join(batch, binary({ path }, "path"));
@@ -569,7 +567,8 @@ export class Ledger {
   async #search<T>(options: CallOptions, read: (source: Source) => Promise<T>): Promise<T> {
     const answer = await this.#call(undefined, options, (url, signal) => {
       const roundDigest = async (number: bigint) => this.#node?.digest(number, signal);
-      return read({ url, signal, verifier: this.#epochs.verifierOf(url), roundDigest });
+      const verified = <V>(verify: () => V) => this.#epochs.verified(url, verify);
+      return read({ url, signal, verifier: this.#epochs.verifierOf(url), verified, roundDigest });
     });
     if (answer.status === "answered") return answer.value;
     throw answer.refusal;
@@ -621,7 +620,8 @@ export class Ledger {
     const answer = await this.#call("not_found", options, async (url, signal): Promise<Fate> => {
       const body = await readJson(await open(url, "/v1/absences", signal, transaction));
       try {
-        const proof = verifyAbsenceProof(this.committee, binary(body, "proof"));
+        const verify = () => verifyAbsenceProof(this.committee, binary(body, "proof"));
+        const proof = await this.#epochs.verified(url, verify);
         ensure(proof.id === transaction.id, "mismatch", "the proof is of another transaction");
         return { status: "dead", proof };
       } catch (error) {
@@ -648,20 +648,25 @@ export class Ledger {
     });
   }
 
+  /** @internal Runs a wait of the caller's own, and warns if a restart's window opens meanwhile. */
+  warningOfRestarts<T>(signal: AbortSignal, wait: () => Promise<T>): Promise<T> {
+    return this.#restarts.minding(undefined, signal, wait);
+  }
+
   /** The newest final round, which holds the settled head, or `undefined` before the first. */
   async finalRound(options: CallOptions = {}): Promise<FinalRound | undefined> {
     const answer = await this.#call(undefined, options, async (url, signal) => {
       const { settled } = await readJson(await open(url, "/v1/status", signal));
       if (!settled) return undefined;
-      return this.#verifiedRound(binary(settled as Json, "final_round"), signal);
+      return this.#verifiedRound(url, binary(settled as Json, "final_round"), signal);
     });
     if (answer.status === "answered") return answer.value;
     throw answer.refusal;
   }
 
-  async #verifiedRound(bytes: Uint8Array, signal: AbortSignal): Promise<FinalRound> {
+  async #verifiedRound(url: string, bytes: Uint8Array, signal: AbortSignal): Promise<FinalRound> {
     const digest = await this.#node?.digest(claimedRound(bytes, false), signal);
-    return verifyFinalRound(this.committee, bytes, digest);
+    return this.#epochs.verified(url, () => verifyFinalRound(this.committee, bytes, digest));
   }
 
   async #insist<T>(options: CallOptions, request: (signal: AbortSignal) => Promise<T>): Promise<T> {
@@ -689,7 +694,7 @@ export class Ledger {
     const answer = await this.#call(undefined, options, async (url, signal) => {
       for await (const line of readLines(await open(url, `/v1/feed?${query}`, signal))) {
         const body = parseJson(line);
-        if (body.type === "batch") return this.#catchingUp(url, () => verify(body));
+        if (body.type === "batch") return this.#epochs.verified(url, () => verify(body));
       }
       throw new Refusal("unreachable", "The feed ended.");
     });
@@ -712,20 +717,11 @@ export class Ledger {
     const digest = hasRound
       ? await this.#node?.digest(claimedRound(file, true), signal)
       : undefined;
-    const proof = await this.#catchingUp(url, async () => verify(this.committees, file, digest));
+    const proof = await this.#epochs.verified(url, async () =>
+      verify(this.committees, file, digest),
+    );
     const { id, position, bytes } = about(key, proof);
     return { stage, id, position, bytes };
-  }
-
-  /** Verifies again with the ledger's closing proofs, if the epoch is not known. */
-  async #catchingUp<T>(url: string, verify: () => Promise<T>): Promise<T> {
-    try {
-      return await verify();
-    } catch (error) {
-      if (!(error instanceof ProofError && error.code === "wrong_epoch")) throw error;
-      await this.#epochs.catchUp(url);
-      return verify();
-    }
   }
 
   #call<T>(

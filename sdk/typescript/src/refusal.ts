@@ -87,6 +87,12 @@ export function refusalIn({ code, message, retry_after_ms }: Record<string, unkn
   return new Refusal(typeof code === "string" ? code : "internal", text, retryAfterMs);
 }
 
+/** A member's answer to a repeat that the pinned file cannot verify, and so is only its word. */
+export function confirmedEarlier(): Refusal {
+  const why = "It was confirmed in an earlier epoch than that of the committee file.";
+  return new Refusal("already_sequenced", why);
+}
+
 /** Why a call failed. A bad proof is the server's fault, and says nothing of the request. */
 export function asRefusal(error: unknown): Refusal {
   if (error instanceof Refusal) return error;

@@ -28,6 +28,8 @@ export interface Source {
   readonly url: string;
   readonly signal: AbortSignal;
   readonly verifier: Verifier;
+  /** Verifies what the ledger has signed, with any closing proofs that its key needs. */
+  verified<T>(verify: () => T): Promise<T>;
   /** On Ethereum, what the contract has. */
   roundDigest(round: bigint): Promise<Hex | undefined>;
 }
@@ -167,7 +169,9 @@ async function prove(header: Header, source: Source): Promise<void> {
   const body = await readJson(await open(source.url, path, source.signal));
   const encoded = binary(body, "final_round");
   const digest = await source.roundDigest(claimedRound(encoded, false));
-  const round = verifyFinalRound(source.verifier.committees, encoded, digest);
+  const round = await source.verified(() =>
+    verifyFinalRound(source.verifier.committees, encoded, digest),
+  );
   const first = binary({ path: (body.header_paths as unknown[] | undefined)?.[0] }, "path");
   checkInHistory(header, new Reader(first).path(), round.settledHeight, round.settledRoot);
 }
@@ -232,7 +236,9 @@ async function* follow(
 export async function inboxOf(source: Source, number: bigint): Promise<Inbox> {
   const body = await readLargeJson(await open(source.url, `/v1/rounds/${number}`, source.signal));
   const [inbox, digest] = [binary(body, "inbox"), await source.roundDigest(number)];
-  const { round, transactions } = verifyInbox(source.verifier.committees, inbox, digest);
+  const { round, transactions } = await source.verified(() =>
+    verifyInbox(source.verifier.committees, inbox, digest),
+  );
   ensure(round.round === number, "mismatch", "it is another round");
   return { round, transactions };
 }

@@ -26,7 +26,7 @@ interface Request {
   readonly everyMs: number;
   readonly signal: AbortSignal;
   /** The work that needs no batch. It is done as lines arrive, so that its time is the member's. */
-  parse(body: Json): Line;
+  parse(body: Json): Promise<Line>;
 }
 
 /** `height` is the one that a batch has, if the member is honest. */
@@ -104,7 +104,7 @@ export class Source {
       otherChars = body.type === "batch" ? 0 : otherChars + text.length;
       if (otherChars > MAX_OTHER_CHARS) throw new Refusal("stalled", "The feed sends no batches.");
       const height = body.type === "batch" && next !== undefined ? next++ : undefined;
-      yield { ...this.request.parse(body), height, chars: text.length };
+      yield { ...(await this.request.parse(body)), height, chars: text.length };
     }
   }
 

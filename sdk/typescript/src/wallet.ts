@@ -169,7 +169,8 @@ class Call {
     if (goal === "pay") return this.#pay(attempt);
     return this.#firstOf(
       (signal) => (goal === "force" ? this.#force(attempt, signal) : this.#lookUp(attempt, signal)),
-      (signal) => this.#ask(attempt, goal === "force", signal),
+      (signal) =>
+        goal === "force" ? this.#waitFate(attempt, signal) : this.#ask(attempt, false, signal),
     );
   }
 
@@ -189,7 +190,7 @@ class Call {
     const forceInMs = startMs + queuedMs + patienceMs - performance.now();
     return this.#firstOf(
       (signal) => this.#submit(attempt, first, signal),
-      (signal) => this.#ask(attempt, true, signal),
+      (signal) => this.#waitFate(attempt, signal),
       async (signal) => (mayForce ? this.#forceIn(attempt, forceInMs, signal) : undefined),
     );
   }
@@ -267,6 +268,10 @@ class Call {
     const isTooEarly =
       refusal.code === "lifetime_too_long" && this.opensAtMs(attempt) - Date.now() > this.#leftMs;
     return isTooEarly || signal.aborted ? "give up" : "send again";
+  }
+
+  #waitFate(attempt: Transaction, signal: AbortSignal) {
+    return this.ledger.warningOfRestarts(signal, () => this.#ask(attempt, true, signal));
   }
 
   async #ask(attempt: Transaction, waits: boolean, signal: AbortSignal) {

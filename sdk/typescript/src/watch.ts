@@ -61,9 +61,11 @@ export class LedgerWatch {
       return (this.fromNode = await this.node?.newest(signal));
     }
     // Idle readers must not hold the connections that others need for forcing.
-    const { settled } = await getAndClose(this.epochs.ledgerUrl(), "/v1/status", signal);
+    const url = this.epochs.ledgerUrl();
+    const { settled } = await getAndClose(url, "/v1/status", signal);
     if (!settled) return undefined;
-    return verifyFinalRound(this.epochs.committees, binary(settled as Json, "final_round"));
+    const bytes = binary(settled as Json, "final_round");
+    return this.epochs.verified(url, () => verifyFinalRound(this.epochs.committees, bytes));
   }
 
   /** Compares a round that ends before the feed with a member's header just after it. */

@@ -11,7 +11,14 @@ import { epochVector, epochVectors } from "./epoch-vectors.js";
 /** By epoch, the seeds of the members that certify. */
 const SIGNERS = { 1: [0, 1, 2], 2: [2, 3, 4, 5, 6], 3: [9, 10, 11] };
 /** Where fields begin in a header, and in a batch. */
-const AT = { parent: 69, checkpoint: 229, openedBy: 261, end: 325, signature: 342, data: 390 };
+export const AT = {
+  parent: 69,
+  checkpoint: 229,
+  openedBy: 261,
+  end: 325,
+  signature: 342,
+  data: 390,
+};
 
 const sha256 = (bytes) => hash("sha256", bytes, "buffer");
 const u32 = (value) => Buffer.from(value.toString(16).padStart(8, "0"), "hex");
@@ -23,7 +30,7 @@ function secret(seed) {
   return BigInt(`0x${Buffer.from(key).toString("hex")}`);
 }
 
-function signature(epoch, digest) {
+export function signature(epoch, digest) {
   const sum = bls12_381.fields.Fr.create(SIGNERS[epoch].reduce((sum, it) => sum + secret(it), 0n));
   return bls12_381.G1.hashToCurve(digest, { DST: SIG }).multiply(sum).toBytes();
 }

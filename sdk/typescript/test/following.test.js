@@ -11,18 +11,23 @@ import {
   Order,
   SafetyViolation,
   Sender,
+  SettledElsewhere,
+  verifyCertifiedHeader,
   verifyEvidence,
   verifyPreconfirmation,
   Wallet,
 } from "@larkspur/sdk";
 
 import { Epochs } from "../dist/epochs.js";
+import { ed25519Signer } from "../dist/node/primitives.js";
 import { decodeFile } from "../dist/proof/codec.js";
+import { hash, tagged } from "../dist/proof/crypto.js";
 import { readFinalRound } from "../dist/proof/settlement.js";
 import { within } from "../dist/time.js";
-import { story } from "./epoch-story.js";
-import { epochVector } from "./epoch-vectors.js";
-import { answers, base64, freezes, refuses, serve } from "./fakes.js";
+import { AT, story } from "./epoch-story.js";
+import { epochVector, keyVectors, trusted } from "./epoch-vectors.js";
+import * as grpc from "./fakes-grpc.js";
+import { answers, base64, confirms, freezes, refuses, serve } from "./fakes.js";
 
 /**
  * The ledger, and one server for all of each epoch's members. `knows` says how many closing proofs
@@ -265,4 +270,50 @@ test("a till that times its checks out sells while the ledger is silent", async 
   await assert.rejects(sell({ signal: AbortSignal.abort() }), { name: "AbortError" });
   assert.deepEqual((await sell()).position, proof.position);
   assert.deepEqual((await sell({ timeoutMs: 1 })).position, proof.position);
+});
+
+for (const httpOnly of [false, true]) {
+  test(`a confirmation from before the pinned epoch is only the members' word (${httpOnly})`, async (t) => {
+    const old = verifyPreconfirmation(
+      trusted("1"),
+      epochVector("preconfirmations", "of the first epoch"),
+    );
+    const fakes = httpOnly ? { serve, confirms } : grpc;
+    const { urls } = await fakes.serve(t, fakes.confirms(old), fakes.confirms(old));
+    const [ledgerUrl] = (await serve(t, refuses("unknown_path"))).urls;
+    const client = new Client(trusted("3"), { memberUrls: urls, ledgerUrl, httpOnly });
+    t.after(() => client.close());
+    const { status, refusal } = await client.submit(old.transaction);
+    assert.deepEqual([status, refusal.code], ["unknown", "already_sequenced"]);
+  });
+}
+
+test("a round by a retired key does not stop a feed", async (t) => {
+  const certified = Buffer.from(keyVectors.verifiers.keys_1_to_2.closing_proofs, "hex").subarray(
+    5,
+    5 + AT.data,
+  );
+  const { logTimeMs } = verifyCertifiedHeader(trusted("keys_1"), certified).header;
+  const genuine = keyVectors.final_rounds.find(({ name }) => name.endsWith("by the retired key"));
+  // It settles an earlier height at this header's time.
+  const header = Buffer.from(genuine.hex, "hex").subarray(0, -64);
+  header.writeBigUInt64BE(logTimeMs, header.length - 8);
+  const message = tagged("round", Buffer.from(hash("round", header), "hex"));
+  const forged = Buffer.concat([header, ed25519Signer(Buffer.alloc(32, 255)).sign(message)]);
+  const lines = [
+    { type: "round", final_round: base64(forged) },
+    { type: "batch", certified_header: base64(certified) },
+  ];
+  const member = (response, { pathname }) =>
+    pathname === "/v1/feed"
+      ? response.write(lines.map((it) => `${JSON.stringify(it)}\n`).join(""))
+      : refuses("unknown_path")(response);
+  const { urls } = await serve(t, member);
+  const first = (name) => {
+    const client = new Client(trusted(name).copy(), { memberUrls: urls, ledgerUrl: urls[0] });
+    const feed = client.follow({ fromHeight: 3n, headersOnly: true });
+    return feed.next().finally(() => feed.return());
+  };
+  await assert.rejects(first("keys_1"), SettledElsewhere);
+  assert.equal((await first("keys_1_to_2")).value.header.height, 3n);
 });

@@ -46,7 +46,7 @@ function walletWith({ key = sender, ...calls } = {}) {
     Object.fromEntries(names.map((it) => [it, calls[it] ?? of[it].bind(of)]));
   const through = { options: {}, ...real(client, ["submit", "lookup"]) };
   Object.defineProperty(through, "committee", { get: () => client.committee });
-  return new Wallet(through, key, { ledger: real(ledger, ["fate", "force"]) });
+  return new Wallet(through, key, { ledger: real(ledger, ["fate", "force", "warningOfRestarts"]) });
 }
 
 function orderFor(payload, inMs = 200_000, fields = {}) {

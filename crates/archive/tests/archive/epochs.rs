@@ -1,7 +1,7 @@
 //! An archive of three committees, read with the first one's file.
 
 use larkspur_archive::{Archive, Chunk, Object};
-use larkspur_proof::{ClosingProof, Committees};
+use larkspur_proof::{ClosingProof, Committees, Round};
 
 use crate::stage::{Chain, Stage};
 
@@ -75,4 +75,25 @@ async fn the_readers_closing_proofs_expose_a_whole_archive_of_retired_keys() {
     assert_eq!(honest.faults().await, []);
     honest.store.poke(Object::Epoch(2), None).await;
     assert_eq!(honest.faults().await, [(Object::Epoch(2), "missing")]);
+}
+
+#[tokio::test]
+async fn a_round_by_a_key_that_the_first_file_cannot_reach_is_verified_by_the_closing_proofs() {
+    let mut chain = Chain::of(32);
+    let (first, mut last) = (chain.fixture.clone(), chain.fixture.clone());
+    for number in 1..=3 {
+        last = last.successor(0..4, |file| first.name_ledger_key(file, number));
+        chain.batches.push(chain.log.close(32_000 + u64::from(number), &last));
+    }
+    let mut chain = chain.grown_to(64);
+    for inbox in &mut chain.rounds {
+        inbox.round = inbox.round.header.clone().sign(&first.ledger_key(3));
+    }
+    let stage = Stage::with(&chain).await;
+    let reader = || Archive::new(stage.store.clone(), first.committee.clone());
+    assert_eq!(reader().round(Round(1)).await.unwrap().inbox, chain.rounds[0]);
+
+    stage.store.poke(Object::Epoch(2), None).await;
+    let error = reader().round(Round(1)).await.unwrap_err();
+    assert!(error.to_string().contains("takes closing proofs"), "{error}");
 }

@@ -149,6 +149,45 @@ async fn the_ledger_moves_to_ml_dsa_under_load_and_all_who_have_the_first_file_f
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn all_who_have_the_first_file_catch_up_with_more_keys_than_a_signature_carries() {
+    let mut stage = Stage::start(committee_of(4)).await;
+    let dir = &stage.cluster.layout().dir().to_owned();
+    let first = stage.cluster.committee().clone();
+    succeed(dir, "submit rent --out rent.lkpc").await;
+    succeed(dir, "settle --wait rent.lkpc").await;
+    fs::remove_file(dir.join("rent.lksp")).unwrap();
+    stage.hit(Action::Kill, MemberId(3)).await;
+    for number in 1..=3 {
+        let key = new_key(dir, "ml-dsa-65", &format!("{number}.key")).await;
+        restart_with(&mut stage, &format!("{number}.key")).await;
+        retire_earlier_keys(dir, &key).await;
+        assert_served(&stage, &stage.client, number).await;
+    }
+    stage.hit(Action::Wipe, MemberId(3)).await;
+    stage.status_once(MemberId(3), "votes again", |it| it.epoch == 4 && it.voting).await;
+
+    for command in [
+        "settle rent.lkpc",
+        "status rent.lksp",
+        "receipt rent.lkpc --out rent.json",
+        "receipt rent.lkpc --proof rent.lksp --out again.json",
+        "reanchor rent.lkpc --out new",
+        "force tea --out tea.lkfr",
+    ] {
+        succeed(dir, command).await;
+    }
+    fail(dir, "verify rent.lksp", "it may be genuine").await;
+    for arguments in
+        ["--data whole --archive archive", "--data recent --skip-history --settled-only"]
+    {
+        let (_follower, url) = start_follower(&stage, arguments).await;
+        let options = Options { ledger_url: Some(url), ..Options::default() };
+        assert_served(&stage, &Client::new(first.clone(), options).unwrap(), 3).await;
+    }
+    stage.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn no_plan_names_a_key_that_the_ledger_does_not_run_with() {
     let mut stage = Stage::start(committee_of(4)).await;
     let dir = &stage.cluster.layout().dir().to_owned();

@@ -80,6 +80,9 @@ impl From<tonic::Status> for Fault {
 /// How long a member that is shutting down has to name its successors.
 const SUCCESSORS_TIME: Duration = Duration::from_secs(1);
 
+const BEFORE_THE_PINNED_EPOCH: &str =
+    "It was confirmed in an earlier epoch than that of the committee file.";
+
 /// An event, with the link and the session that it belongs to.
 pub struct Report {
     pub link: usize,
@@ -227,6 +230,12 @@ impl Session {
             return Err(Fault::Misbehaved("sent a certificate that confirms nothing"));
         }
         let claimed = ConfirmedHeader::from_bytes(batch.certified_header)?;
+        // The pinned file cannot verify an earlier epoch, so that is only the member's word.
+        if claimed.header().epoch < self.network.pinned.epoch() {
+            let numbers = batch.entries.iter().map(|it| it.number).collect();
+            let refusal = Refusal::new(Code::AlreadySequenced, BEFORE_THE_PINNED_EPOCH);
+            return self.refused(v1::Refused { numbers, refusal: Some(refusal.into()) }).await;
+        }
         if claimed.kind() < self.network.options.certificate {
             return Err(Error::NotFinal.into());
         }

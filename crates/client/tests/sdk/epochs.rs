@@ -1,5 +1,7 @@
 //! A client that pinned the first committee file, while the committee changes.
 
+mod ledger_keys;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::{Arc, Mutex},
@@ -102,10 +104,20 @@ impl Network {
 
     /// Hands over to `size` new members at new addresses. Only `told` get the closing proof.
     async fn hand_over(&mut self, size: u8, told: &[&Known]) -> ClosingProof {
+        self.hand_over_with(size, told, |_| ()).await
+    }
+
+    async fn hand_over_with(
+        &mut self,
+        size: u8,
+        told: &[&Known],
+        edit: impl FnOnce(&mut larkspur_proof::CommitteeFile),
+    ) -> ClosingProof {
         let listeners = join_all((0..size).map(|_| listen())).await;
         let first = 10 * self.epochs.len() as u8;
         let next = self.epochs.last().unwrap().fixture.successor(first..first + size, |file| {
             file.members.iter_mut().zip(&listeners).for_each(|(it, (_, url))| it.url = url.clone());
+            edit(file);
         });
         let proof = ClosingProof::of(&self.chain.close(&next)).unwrap();
         told.iter().for_each(|known| _ = known.lock().unwrap().learn(&proof).unwrap());
@@ -479,14 +491,13 @@ async fn a_till_that_times_its_checks_out_sells_while_the_ledger_is_silent() {
 
 /// Their answer to a repeat is the first pre-confirmation, which only an earlier file can verify.
 #[tokio::test]
-#[should_panic(expected = "honest members were banned")]
-async fn known_issue_a_client_with_a_later_file_bans_members_for_an_earlier_confirmation() {
+async fn a_client_with_a_later_file_bans_no_member_for_an_earlier_confirmation() {
     let mut network = Network::new(Behaviour::Honest).await;
     let old = network.transaction(0);
     network.chain.certify(std::slice::from_ref(&old));
     network.hand_over(4, &[&network.members_know.clone(), &network.ledger_knows.clone()]).await;
-    let options = Options { deadline: std::time::Duration::from_secs(3), ..Options::default() };
-    let client = Client::new(network.epochs[1].fixture.committee.clone(), options).unwrap();
+    let later = network.epochs[1].fixture.committee.clone();
+    let client = Client::new(later, Options::default()).unwrap();
     // A ban ends the member's stream, and the client opens another later.
     let most_streams = || {
         let members = network.epochs[1].members.iter();
@@ -494,6 +505,7 @@ async fn known_issue_a_client_with_a_later_file_bans_members_for_an_earlier_conf
     };
     confirmed(client.submit(network.transaction(1)).await);
     assert_eq!(most_streams(), Some(1));
-    _ = client.submit(old).await;
+    let outcome = client.submit(old).await;
+    assert_eq!(outcome, Outcome::Unknown { last_refusal: Some(Code::AlreadySequenced) });
     assert_eq!(most_streams(), Some(1), "honest members were banned");
 }

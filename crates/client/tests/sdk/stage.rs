@@ -77,6 +77,13 @@ impl Chain {
         transactions.iter().map(find).collect()
     }
 
+    /// Begins the segment of a round that has forced nothing.
+    pub fn absorb(&self, inbox: &Inbox) {
+        let (log, _) = &mut *self.log.lock().unwrap();
+        let batch = log.absorb(Self::START_MS.max(log.last.log_time_ms + 1), inbox, Vec::new());
+        self.batches.send_modify(|batches| batches.push(batch));
+    }
+
     /// Closes the epoch. `next` certifies all later batches.
     pub fn close(&self, next: &Fixture) -> Batch {
         let (log, _) = &mut *self.log.lock().unwrap();

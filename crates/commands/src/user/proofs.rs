@@ -50,7 +50,7 @@ pub async fn wait_for_epoch_of(path: &Path, client: &Client) {
     }
 }
 
-/// Verifies a proof that has been read from `path`. It asks nobody but the user's Ethereum node.
+/// Verifies a proof that has been read from `path`, and whose epoch is known if it is genuine.
 pub async fn verify_proof(path: &Path, inclusion: &Inclusion, client: &Client) -> Result {
     blame(path, client.verify_inclusion(inclusion).await)
 }
@@ -125,10 +125,6 @@ pub fn invalid(path: &Path, error: &Error) -> Failure {
         // That says nothing of the file.
         Error::NeedsChain => return explain(Error::NeedsChain.into()),
         _ if error.needs_closing_proofs() => {
-            "it may be genuine: get the closing proofs with `larkspur epoch fetch --out FILE`, and \
-             pass --closing-proofs FILE"
-        }
-        Error::UnknownLedgerKey => {
             "it may be genuine: get the closing proofs with `larkspur epoch fetch --out FILE`, and \
              pass --closing-proofs FILE"
         }

@@ -201,3 +201,33 @@ async fn a_committee_that_makes_up_a_forced_transaction_is_noticed() {
     let alarm = stage.until_alarm("ledger_inbox").await;
     assert_eq!(stage.file::<Inbox>(&alarm.files[0]).await, inbox);
 }
+
+#[tokio::test]
+async fn a_source_that_has_a_retired_key_of_the_ledger_raises_no_alarm() {
+    let (mut stage, mut ours) = Stage::new().await;
+    let (first, mut theirs) = (ours.fixture.clone(), ours.add(0..2).fork());
+    let forged = theirs.add(10..13).log.round(Round(1), 2_000, Default::default(), Vec::new());
+    absorb(ours.add(2..4), &forged);
+    let next = first.successor(0..4, |file| {
+        file.members.clone_from(&stage.committee.file().members);
+        file.ledger.url.clone_from(&stage.committee.file().ledger.url);
+        first.name_ledger_key(file, 1);
+    });
+    ours.batches.push(ours.log.close(ours.log.last.log_time_ms + 1_000, &next));
+    let genuine = ours.log.round(Round(1), 2_000, Default::default(), Vec::new()).round.header;
+    let relayed_round = Some(genuine.sign(&first.ledger_key(1)));
+    let script = Script { chain: ours.batches.clone(), relayed_round, ..Script::default() };
+    stage.script(0..4, script.clone());
+    stage.silence_ledger();
+    stage.config.begin = Begin::First;
+    stage.start();
+    stage.until_height(Height(4)).await;
+
+    // A source is asked again only once its last answer has been compared.
+    let lying = Script { shown_round: Some(forged.round), ..script };
+    for (is_halted, answering) in [(true, 0..3), (false, 0..4), (true, 0..3)] {
+        stage.script(3..4, Script { is_halted, ..lying.clone() });
+        stage.until_status("members_answering", json!(Vec::from_iter(answering))).await;
+    }
+    assert_eq!(stage.alarms().await, []);
+}

@@ -39,7 +39,7 @@ impl Skipping {
     ) -> Result<Self, DiskError> {
         let (disk, _) = once_unlocked(|| Disk::open(&dirs, &committee, Origin::Backup))?;
         let target = Seen { round: Some(target), ..Seen::default() };
-        disk.save_target(&disk.target(&committee)?.unwrap_or_default().merge(target))?;
+        disk.save_target(&disk.target(known.newest())?.unwrap_or_default().merge(target))?;
         if known.last_closing().is_some() {
             disk.save_closing_proofs(known)?;
         }

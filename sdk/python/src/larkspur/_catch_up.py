@@ -77,14 +77,14 @@ class CatchUp:
             suspicion.set()
 
     async def verified(self, source: Server, verify: Callable[[bytes], T], data: bytes) -> T:
-        """Verifies what `source` has shown, with its closing proofs if the epoch is unknown."""
-        try:
-            return verify(data)
-        except Invalid as error:
-            if error.code != "wrong_epoch":
-                raise
-        await self.learn_from(source)
-        return verify(data)
+        """Verifies what `source` has shown, with its closing proofs if an epoch or key is new."""
+        return await _verified(verify, data, lambda: self.learn_from(source))
+
+    async def verified_by_anyone(
+        self, members: list[Server], verify: Callable[[bytes], T], data: bytes
+    ) -> T:
+        """The same for what the caller has brought."""
+        return await _verified(verify, data, lambda: self.ask_everyone(members))
 
     async def learn_from(self, source: Server) -> None:
         with suppress(Refusal):
@@ -194,3 +194,15 @@ class CatchUp:
                     require(proof.header.epoch == after, "mismatch", "it is of another epoch")
                     self._committees.learn(proof.encoded)
                     after += 1
+
+
+async def _verified(
+    verify: Callable[[bytes], T], data: bytes, learn: Callable[[], Awaitable[None]]
+) -> T:
+    try:
+        return verify(data)
+    except Invalid as error:
+        if not error.may_need_closing_proofs:
+            raise
+    await learn()
+    return verify(data)

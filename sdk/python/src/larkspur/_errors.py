@@ -14,6 +14,11 @@ class Invalid(LarkspurError):
         super().__init__(f"{code}: {message}")
         self.code = code
 
+    @property
+    def may_need_closing_proofs(self) -> bool:
+        """Whether a genuine proof fails so, if its epoch or the ledger's key is not known."""
+        return self.code in ("wrong_epoch", "unknown_ledger_key")
+
 
 def require(holds: bool, code: str, message: str) -> None:
     if not holds:

@@ -11,7 +11,7 @@ import grpc
 from ._arguments import expect
 from ._chain import Batch, CertifiedHeader
 from ._epochs import ClosingProof
-from ._errors import Invalid, Refusal, SafetyViolation
+from ._errors import Refusal, SafetyViolation
 from ._evidence import Claim, Evidence
 from ._excerpt import Excerpt
 from ._failover import Failover
@@ -79,13 +79,8 @@ class Feed(Generic[Item]):
         if isinstance(bookmark, CertifiedHeader):
             return bookmark
         members = self._members
-        try:
-            return members.verifier.certified_header(bookmark)
-        except Invalid as error:
-            if error.code != "wrong_epoch":
-                raise
-        await members.catch_up.ask_everyone([members.servers[it] for it in members.current()])
-        return members.verifier.certified_header(bookmark)
+        verify = members.verifier.certified_header
+        return await members.catch_up.verified_by_anyone(members.seated(), verify, bookmark)
 
     def _check(self) -> None:
         self._members.catch_up.check_running()
@@ -129,10 +124,15 @@ class Feed(Generic[Item]):
             member, self._members.servers[member], request, self._senders, self._add_round
         )
 
-    def _add_round(self, data: bytes) -> None:
+    async def _add_round(self, source: Server, data: bytes) -> None:
+        verifier = self._members.verifier
         # On Ethereum a member's round proves nothing, and only `_watch_ledger` compares any.
-        if not self._members.verifier.committee.contract:
-            self._settlement.add_round(self._members.verifier.final_round(data))
+        if verifier.committee.contract:
+            return
+        final = await self._members.catch_up.verified(source, verifier.final_round, data)
+        # A retired key may have leaked, and can still sign what is dated early enough (H16).
+        if not verifier.committee.has_retired_signer(final.signature):
+            self._settlement.add_round(final)
 
     async def _take(self, source: Source, data: bytes) -> tuple[Item, float]:
         """Moves past the next batch. Returns it, and the log time that it adds."""

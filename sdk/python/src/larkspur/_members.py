@@ -143,6 +143,10 @@ class Members:
             self._move_to(self.verifier.committee)
         return self._order
 
+    def seated(self) -> list[Server]:
+        """The servers of those."""
+        return [self.servers[member] for member in self.current()]
+
     def _move_to(self, committee: Committee) -> None:
         urls = set() if self._are_followers else {member.url for member in committee.members}
         for url in urls - self._by_listed_url.keys():

@@ -52,7 +52,7 @@ class Newest:
 
     async def survey(self) -> int | None:
         """The highest certified height that f+1 members in sync show, one of them honest."""
-        servers = [self._members.servers[member] for member in self._members.current()]
+        servers = self._members.seated()
         asked = [asyncio.create_task(self._ask(server)) for server in servers]
         in_sync = 0
         try:

@@ -1,7 +1,7 @@
 """One member's call of `Follow`."""
 
 import asyncio
-from collections.abc import Callable, Collection
+from collections.abc import Awaitable, Callable, Collection
 from typing import Any
 
 import grpc
@@ -23,7 +23,7 @@ class Source:
         server: Server,
         request: FollowRequest,
         senders: Collection[bytes],
-        on_round: Callable[[bytes], None],
+        on_round: Callable[[Server, bytes], Awaitable[None]],
     ) -> None:
         self.member, self.server = member, server
         self.received_bytes = 0
@@ -73,5 +73,5 @@ class Source:
                     fits = len(part) == _PART_BYTES and len(parts) * len(part) <= MAX_MESSAGE_BYTES
                     require(fits, "malformed", "a batch's parts are too many, or of the wrong size")
                 elif response.final_round:
-                    self._on_round(response.final_round)
+                    await self._on_round(self.server, response.final_round)
         raise Refusal("unreachable", "the feed ended")

@@ -8,9 +8,10 @@ from dataclasses import dataclass
 from enum import Enum, auto
 from typing import Never, NoReturn
 
-from ._client import Client, poll
+from ._client import Client
 from ._errors import Invalid, Refusal, Retry
 from ._ledger import Dead, Settled
+from ._ledger_calls import poll
 from ._order import Order
 from ._submit import Confirmed, Outcome, Refused, Unknown
 from ._transaction import RemoteKey, SenderKey, Transaction
@@ -238,7 +239,10 @@ class _Call:
                 return Paid(attempt, fate.proof)
             return fate if isinstance(fate, Dead) else None
 
-        return await self._unless_failed(poll(once) if waits else once())
+        if not waits:
+            return await self._unless_failed(once())
+        async with self.client._restarts.minding(None):
+            return await self._unless_failed(poll(once))
 
     async def _look_up(self, attempt: Transaction) -> Paid | Dead | None:
         async def once() -> Paid | None:

@@ -5,7 +5,7 @@ import { ensure } from "../proof/error.js";
 import { type CertificateKind, readCertifiedHeader, readConfirmedHeader } from "../proof/header.js";
 import { type Preconfirmation, preconfirmationOf } from "../proof/preconfirmation.js";
 import { checkSlot, type Transaction } from "../proof/transaction.js";
-import { asRefusal, Refusal } from "../refusal.js";
+import { asRefusal, confirmedEarlier, Refusal } from "../refusal.js";
 import { isSignedHere } from "../sender.js";
 import { nextTurn } from "../time.js";
 import {
@@ -228,10 +228,14 @@ class Stream {
       for (const number of numbers) this.#take(number)?.reject(refusal);
     }
     for (const { certifiedHeader, entries } of confirmed) {
-      decode(
+      const { header } = decode(
         certifiedHeader,
         this.#certificate === "final" ? readCertifiedHeader : readConfirmedHeader,
       );
+      if (header.epoch < this.#verifier.committees.pinned.epoch) {
+        for (const { number } of entries) this.#take(number)?.reject(confirmedEarlier());
+        continue;
+      }
       for (let start = 0; start < entries.length; start += ENTRIES_PER_CHECK) {
         while (this.#checks.length >= MAX_CHECKS) await this.#checks[0];
         const check = this.#confirm(

@@ -31,6 +31,11 @@ export class ProofError extends Error {
   ) {
     super(message);
   }
+
+  /** Whether a genuine proof fails so, if its epoch or the ledger's key is not known. */
+  get mayNeedClosingProofs(): boolean {
+    return this.code === "wrong_epoch" || this.code === "unknown_ledger_key";
+  }
 }
 
 /** Throws unless `condition` holds. `otherwise` says what is wrong if it does not. */
