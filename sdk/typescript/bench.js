@@ -137,9 +137,10 @@ const SCENARIOS = {
 
   async http_stream() {
     const stream = new Client(committee, { httpOnly: true }).stream(sender);
-    await stream.submit(payload); // Connects.
+    await stream.submit(stream.sign(payload)); // Connects.
     const submitInTurn = async () => {
-      for (; left-- > 0;) if ((await stream.submit(payload)).status === "confirmed") confirmed++;
+      for (; left-- > 0;)
+        if ((await stream.submit(stream.sign(payload))).status === "confirmed") confirmed++;
     };
     let [left, confirmed] = [total, 0];
     const report = await measure(
