@@ -4,7 +4,7 @@ import asyncio
 import logging
 import math
 import time
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Awaitable, Callable
 from contextlib import ExitStack
 from dataclasses import dataclass
 from itertools import chain
@@ -23,6 +23,7 @@ from ._verifier import Verifier
 from .v1.member_pb2 import (
     CERTIFICATE_KIND_FINAL,
     ConfirmedInBatch,
+    Refused,
     SubmitRequest,
     SubmitResponse,
 )
@@ -214,15 +215,15 @@ class Stream:
             # A member could give each entry a certificate of its own, and each is slow to check.
             await asyncio.sleep(0)
         for refused in response.refused:
-            why = refused.refusal
-            self._refuse(refused.numbers, Refusal(why.code, why.message, why.retry_after_ms))
+            self._refused(refused)
 
     async def _confirmed(self, group: ConfirmedInBatch) -> None:
         claimed = decode(group.certified_header, ConfirmedHeader.read).header
         if claimed.epoch < self._verifier.committees.pinned.epoch:
             # The pinned file cannot verify that, so it is only the member's word.
             why = "it was confirmed in an earlier epoch than that of the committee file"
-            self._refuse((it.number for it in group.entries), Refusal("already_sequenced", why))
+            refusal = {"code": "already_sequenced", "message": why}
+            self._refused(Refused(numbers=[it.number for it in group.entries], refusal=refusal))
             return
         verify = self._verifier.confirmed_header
         certified = await self._catch_up.verified(self._server, verify, group.certified_header)
@@ -246,8 +247,10 @@ class Stream:
         if count:
             self._on_confirmed(count)
 
-    def _refuse(self, numbers: Iterable[int], refusal: Refusal) -> None:
-        for number in numbers:
+    def _refused(self, refused: Refused) -> None:
+        why = refused.refusal
+        refusal = Refusal(why.code, why.message, why.retry_after_ms)
+        for number in refused.numbers:
             if attempt := self._sent.pop(number, None):
                 attempt.answer(attempt, refusal)
 
