@@ -124,7 +124,8 @@ impl Batches for DistantPeers {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_hundred_batches_of_a_backlog_are_gathered_at_all_times() {
     const BACKLOG: u64 = 840;
-    let ledger = TestLedger::with(Fixture::new(4), Duration::from_secs(1));
+    // A post waits for those before it for a round at most.
+    let ledger = TestLedger::with(Fixture::new(4), Duration::from_secs(60));
     let log = peers_with(&ledger, BACKLOG, true).log;
     let (store, _dir) = store(&ledger, &log, |_| true);
     let peers = Arc::new(DistantPeers { log, highest_asked: watch::Sender::new(0) });

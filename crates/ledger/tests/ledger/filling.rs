@@ -64,6 +64,12 @@ impl Stage {
         panic!("no log file has it");
     }
 
+    /// The ledger takes a batch again only once it has found the damage, which a read makes sure of.
+    async fn repair_first(&self) {
+        assert_eq!(self.inclusion(0).await, Err(Code::Internal));
+        self.ledger.post(&[&self.small[0]]).await.unwrap();
+    }
+
     async fn inclusion(&self, small: usize) -> Result<Proven, Code> {
         self.ledger.inclusion(&self.small[small].entries.transactions()[0]).await
     }
@@ -121,7 +127,7 @@ async fn the_ledger_answers_and_forces_before_the_copy_is_whole_and_says_so() {
     assert!(stage.ledger.metric("damaged_batches").await > 0);
     assert_eq!(stage.ledger.metric("unscrubbed").await, 1);
 
-    stage.ledger.post(&[&stage.small[0]]).await.unwrap();
+    stage.repair_first().await;
     stage.until_filled(lost).await;
     stage.lose(other);
     stage.ledger.start().unwrap();
@@ -173,7 +179,7 @@ async fn the_copying_takes_a_damaged_batch_from_recent_without_a_restart() {
     stage.post().await;
     stage.settle().await;
     stage.damage(other, 1);
-    stage.ledger.post(&[&stage.small[0]]).await.unwrap();
+    stage.repair_first().await;
     stage.until_filled(lost).await;
     stage.assert_settled(0..2).await;
 }
