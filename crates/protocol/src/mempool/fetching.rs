@@ -7,7 +7,7 @@ use larkspur_chain::{BlockId, Bundle, BundleRef, ChainState, Cursor, Manifest};
 use larkspur_proof::MemberSet;
 use larkspur_safety::Safety;
 
-use super::{Mempool, received::Received};
+use super::{Mempool, received::Received, stockpiles::stockpiling_ms};
 use crate::context::Context;
 
 /// The most bundles of one lane that are fetched before a block names them.
@@ -35,8 +35,15 @@ impl Mempool {
     }
 
     /// Whether a missing bundle may yet come over its lane's own connection, where bundles keep their order.
+    /// One that was stockpiled (L12) would have come long ago.
     pub fn may_be_on_its_way(&self, cx: &Context, name: &BundleRef) -> bool {
-        name.cursor >= self.pool[name.lane].awaited_cursor() && cx.peers.heard().contains(name.lane)
+        let lane = &self.pool[name.lane];
+        name.cursor >= lane.awaited_cursor()
+            && cx.peers.heard().contains(name.lane)
+            && !lane
+                .availability
+                .tally(name)
+                .is_some_and(|it| it.was_stockpiled(stockpiling_ms(cx)))
     }
 
     /// The members that have acknowledged it whole.

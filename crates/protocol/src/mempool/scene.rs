@@ -14,6 +14,7 @@ use super::{
 };
 
 pub const SIZE: usize = 31;
+pub const SPAN_MS: u64 = 200;
 pub const LANE: MemberId = MemberId(0);
 pub const START: [Cursor; SIZE] = [Cursor { incarnation: 0, sequence: 0 }; SIZE];
 
@@ -59,8 +60,12 @@ impl Scene {
     }
 
     pub fn say(&mut self, members: u8, word: Word, name: BundleRef) {
+        self.say_at(0, members, word, name);
+    }
+
+    pub fn say_at(&mut self, now_ms: u64, members: u8, word: Word, name: BundleRef) {
         for member in (0..members).map(MemberId) {
-            self.pool[name.lane].availability.add(member, word, name, 0);
+            self.pool[name.lane].availability.add(member, word, name, now_ms);
         }
     }
 
@@ -74,7 +79,7 @@ impl Scene {
         optimistic_bytes: usize,
     ) -> Vec<BundleRef> {
         let limits = (self.full_block, vec![optimistic_bytes; SIZE]);
-        let budgets = Budgets::new(self.punctual, [self.budget_bytes; SIZE]);
+        let budgets = Budgets::new(self.punctual, SIZE / 3, SPAN_MS, [self.budget_bytes; SIZE]);
         self.selector.select((&self.pool.lanes, cursors), limits, budgets, 0).bundles
     }
 

@@ -2,8 +2,8 @@
 //! some voters may have to fetch.
 //!
 //! Byzantine members can give a lane's bundles to just f+1 honest members, and then make many of them
-//! available at one moment. So a leader owes only one *turn* of each lane at a time, and beyond that
-//! it mostly proposes what the others have fetched (L7). No block then waits for the whole stockpile.
+//! available at one moment. So a leader owes only one *turn* of each lane at a time. Unless it may owe a
+//! stockpiled bundle, it waits until the others have fetched that (L7), so other lanes do not wait for them.
 
 use std::collections::VecDeque;
 
@@ -11,7 +11,7 @@ use larkspur_chain::{BlockId, BundleRef, Load};
 use larkspur_proof::{MemberId, MemberSet};
 use larkspur_safety::Safety;
 
-use super::{pool::PooledLane, selection::TURN_BUNDLES};
+use super::{availability::Tally, pool::PooledLane, selection::TURN_BUNDLES};
 use crate::{context::Context, scale::Appending};
 
 /// Some consecutive bundles of one lane.
@@ -67,8 +67,18 @@ impl LastTurn {
 /// punctual member has not acknowledged. Each lane has its own budget, which no other can use up.
 pub struct Budgets {
     punctual: MemberSet,
-    /// By lane: its growth, and how much of its budget is used.
-    lanes: Vec<(usize, usize)>,
+    max_faulty: usize,
+    span_ms: u64,
+    /// By lane.
+    lanes: Vec<Budget>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Budget {
+    grown_bytes: usize,
+    /// The lane's bundles in uncommitted blocks, and the bytes of the scarce ones among them.
+    uncommitted: Run,
+    scarce_bytes: usize,
 }
 
 impl Budgets {
@@ -77,7 +87,12 @@ impl Budgets {
     /// acknowledgements cannot slow it for long.
     pub fn after(cx: &Context, safety: &Safety, lanes: &[PooledLane], parent: BlockId) -> Self {
         let grown_bytes = lanes.iter().map(|lane| lane.growth.peak(cx.clock.now_ms).bytes);
-        let mut budgets = Self::new(punctual(cx, lanes), grown_bytes);
+        let mut budgets = Self::new(
+            punctual(cx, lanes),
+            cx.committee.max_faulty(),
+            stockpiling_ms(cx),
+            grown_bytes,
+        );
         let committed = safety.committed_state().ballot.block.height;
         let blocks = safety.tree().ancestry(parent).take_while(|(id, _)| id.height > committed);
         for name in blocks.flat_map(|(_, node)| &node.block().bundles) {
@@ -86,29 +101,52 @@ impl Budgets {
         budgets
     }
 
-    pub fn new(punctual: MemberSet, grown_bytes: impl IntoIterator<Item = usize>) -> Self {
-        Self { punctual, lanes: grown_bytes.into_iter().map(|bytes| (bytes, 0)).collect() }
+    pub fn new(
+        punctual: MemberSet,
+        max_faulty: usize,
+        span_ms: u64,
+        grown_bytes: impl IntoIterator<Item = usize>,
+    ) -> Self {
+        let budget = |grown_bytes| Budget { grown_bytes, ..Budget::default() };
+        Self { punctual, max_faulty, span_ms, lanes: grown_bytes.into_iter().map(budget).collect() }
     }
 
     /// Whether a lane's next bundle may be proposed. One that the leader has not been sent either is known
     /// to be scarce, and gets only the turn.
     pub fn allow(&self, lane: &PooledLane, name: &BundleRef) -> bool {
-        let (grown_bytes, used_bytes) = self.lanes[name.lane.index()];
+        let Some(tally) = self.tally_if_scarce(lane, name) else { return true };
+        let Budget { grown_bytes, uncommitted, scarce_bytes } = self.lanes[name.lane.index()];
+        if tally.was_stockpiled(self.span_ms) {
+            // Only then can it be due at another member (L5).
+            return tally.reported.len() > self.max_faulty && !uncommitted.is_a_turn();
+        }
         let grown_bytes = if lane.held(name).is_some() { grown_bytes } else { 0 };
-        used_bytes < grown_bytes.max(Load::BUNDLE_LIMIT.bytes) || !self.is_scarce(lane, name)
+        scarce_bytes < grown_bytes.max(Load::BUNDLE_LIMIT.bytes)
     }
 
     /// Counts a bundle of an uncommitted block.
     pub fn take(&mut self, lane: &PooledLane, name: &BundleRef) {
-        if self.is_scarce(lane, name) {
-            self.lanes[name.lane.index()].1 += name.load.bytes;
-        }
+        let is_scarce = self.tally_if_scarce(lane, name).is_some();
+        let budget = &mut self.lanes[name.lane.index()];
+        budget.uncommitted = budget.uncommitted.with(name.load);
+        budget.scarce_bytes += if is_scarce { name.load.bytes } else { 0 };
     }
 
-    fn is_scarce(&self, lane: &PooledLane, name: &BundleRef) -> bool {
+    fn tally_if_scarce<'a>(&self, lane: &'a PooledLane, name: &BundleRef) -> Option<&'a Tally> {
         let tally = lane.availability.tally(name).filter(|_| lane.availability.is_available(name));
-        tally.is_some_and(|it| it.acknowledged.intersection(self.punctual) != self.punctual)
+        tally.filter(|it| it.acknowledged.intersection(self.punctual) != self.punctual)
     }
+}
+
+/// Half of a deadline (T6), without its disk and its backoff. An honest bundle has its quorum much sooner.
+fn span_ms(cx: &Context) -> u64 {
+    (cx.tuning.timeout_ms * 2 / 5).max(3 * cx.round_trip_ms)
+}
+
+/// How long a bundle must have waited for its quorum to count as stockpiled. None does while this member
+/// takes manifests: honest bundles then wait as long when holders fail, and a manifest is quickly fetched.
+pub fn stockpiling_ms(cx: &Context) -> u64 {
+    if cx.takes_manifests() { u64::MAX } else { span_ms(cx) }
 }
 
 /// Raises the budgets of the lanes that a newly sequenced block names. Bundles that were fetched, or that
@@ -119,7 +157,7 @@ pub fn on_sequenced(
     bundles: &[BundleRef],
     log_time_ms: u64,
 ) {
-    let span_ms = (cx.tuning.timeout_ms * 2 / 5).max(3 * cx.round_trip_ms);
+    let span_ms = span_ms(cx);
     let mut loads = vec![Load::default(); lanes.len()];
     for name in bundles {
         let lane = &lanes[name.lane.index()];

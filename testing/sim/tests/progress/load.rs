@@ -5,7 +5,7 @@ use clap::ValueEnum;
 use larkspur_proof::MemberId;
 use larkspur_sim::{
     Attack::{self, *},
-    Experiment, Flood, Options, Outcome, Promise, Scenario, run,
+    Experiment, Flood, Latency, Options, Outcome, Promise, Scenario, run,
 };
 
 use crate::{assert_keeps, assert_nobody_deposed, busy, play, with_short_terms};
@@ -37,12 +37,34 @@ fn a_stockpile_deposes_no_honest_leader() {
     assert_nobody_deposed(&play(&limited(1_000, 6, &[Stockpile, Abstain, InstantHandover])));
 }
 
+/// Plays a stockpile of five attackers among 16 members, and returns the honest clients' latency.
+fn withstand_stockpile(flags: &str) -> Latency {
+    let experiment = Experiment::of(&format!("--members 16 --from-view 8 {flags}"));
+    let outcome = play(&experiment.scenario());
+    assert_nobody_deposed(&outcome);
+    experiment.figures(&outcome).clients
+}
+
+/// Links are fast, but uneven and slow to start, as on real machines. Every quorum needs the slowest.
+#[test]
+fn honest_bundles_do_not_wait_while_a_stockpile_is_fetched() {
+    let latency = withstand_stockpile(
+        "--attack stockpile,abstain,instant-handover --rate 20 --ms 4000 \
+         --mbit 2600 --uneven --slow-start-ms 150",
+    );
+    assert!(latency.p50_ms < 300 && latency.p99_ms < 450, "{latency}");
+}
+
+#[test]
+fn a_stockpile_deposes_no_honest_leader_on_links_of_300_mbit() {
+    withstand_stockpile("--attack stockpile,abstain --mbit 300 --ms 9000 --rate 10");
+}
+
+/// The attackers' bundles alone take two thirds of each link.
 #[test]
 #[should_panic(expected = "an honest leader was deposed")]
 fn known_issue_a_stockpile_on_slow_links_deposes_honest_leaders() {
-    let flags =
-        "--members 16 --attack stockpile,abstain --from-view 8 --mbit 300 --ms 9000 --rate 10";
-    assert_nobody_deposed(&play(&Experiment::of(flags).scenario()));
+    withstand_stockpile("--attack stockpile,abstain --mbit 150 --ms 3000 --rate 10");
 }
 
 /// The attackers first fill their lanes, which raises their budgets (L12).

@@ -88,3 +88,23 @@ fn each_lane_has_its_own_budget_for_scarce_bundles_and_the_others_need_none() {
         assert_eq!(counts, expected);
     }
 }
+
+/// Each bundle is a turn. Eleven members acknowledge them long before the rest of a quorum does.
+#[test]
+fn a_stockpiled_bundle_is_proposed_once_it_may_be_due_or_every_punctual_member_has_it() {
+    let mut scene = Scene::new();
+    (scene.punctual, scene.budget_bytes) = (MemberSet((1 << 22) - 1), usize::MAX);
+    let names = [0, 1, 2].map(|sequence| scene.arrive(LANE, (1, sequence), 1_024));
+    for name in names {
+        scene.say(11, Word::Acknowledgement, name);
+        scene.say_at(SPAN_MS + 1, 21, Word::Acknowledgement, name);
+        scene.say(10, Word::Report, name);
+    }
+    assert_eq!(scene.proposed(0), []);
+    names.iter().for_each(|&name| scene.say(11, Word::Report, name));
+    assert_eq!(scene.proposed(0), names[..1]);
+    scene.say(22, Word::Acknowledgement, names[0]);
+    assert_eq!(scene.proposed(0), names[..1], "a turn is uncommitted before the second");
+    scene.say(22, Word::Acknowledgement, names[1]);
+    assert_eq!(scene.proposed(0), names[..2]);
+}
