@@ -106,16 +106,17 @@ fn a_leaders_private_blocks_cost_no_honest_holder_its_duties() {
 }
 
 /// Nothing settles meanwhile. Each loss is within f only if the last member has restored its payloads.
-/// That takes longer as the log grows, so the simulator leaves out up to two of the six losses.
+/// That takes longer as the log grows, so each gap is longer than the last.
 #[test]
 fn members_may_lose_more_than_f_disks_in_turn() {
     for fault in [Fault::Wipe, Fault::Rollback] {
         let mut scenario = busy(0, 7).attacked_by(&[6], &[Attack::FewestCopies]);
+        let turn_ms = |nth: u64| 1_000 + 2_000 * nth + 400 * nth * nth;
         for member in 0..6 {
-            scenario = scenario.with(1_000 + 2_000 * u64::from(member), 500, &[member], fault);
+            scenario = scenario.with(turn_ms(member.into()), 500, &[member], fault);
         }
-        let outcome = play(&unsettled(Scenario { healed_ms: 13_000, ..scenario }));
-        assert!(outcome.restored_disks >= 4, "{fault:?}: {}", outcome.restored_disks);
+        let outcome = play(&unsettled(Scenario { healed_ms: turn_ms(6), ..scenario }));
+        assert_eq!(outcome.restored_disks, 6, "{fault:?}");
         assert!(outcome.owed_batches > 0);
     }
 }
