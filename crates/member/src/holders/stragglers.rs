@@ -28,8 +28,9 @@ pub async fn fill(
     let block = checkpoint.ok_or(Code::BadData)?.state.ballot.block;
     let lacked = batch.bare_parts().count();
     members.shuffle(&mut rand::rng());
-    let calls =
-        Vec::from_iter(members.into_iter().map(|it| timeout(ANSWER_TIME, it.bundles(block))));
+    // Each call's time starts when its turn comes, or silent members would use up that of the rest.
+    let call = |member: AtUrl| async move { timeout(ANSWER_TIME, member.bundles(block)).await };
+    let calls = Vec::from_iter(members.into_iter().map(call));
     let mut answers = stream::iter(calls).buffer_unordered(ASKED_AT_ONCE);
     while batch.bare_parts().next().is_some()
         && let Some(answer) = answers.next().await
