@@ -115,6 +115,19 @@ mod tests {
         assert!(monitor.tick(now).is_empty());
     }
 
+    /// A piece takes 400 ms at 40 KB/s.
+    #[test]
+    #[should_panic(expected = "a connection that is being read looks stuck")]
+    fn known_issue_a_very_slow_connection_looks_stuck() {
+        let (monitor, now) = (monitor(), Instant::now());
+        let vitals = || monitor.links[1].1.lock();
+        vitals().on_sent(100);
+        for tick in 1..=20 {
+            vitals().on_read_count(tick / 8);
+            assert!(monitor.tick(now).is_empty(), "a connection that is being read looks stuck");
+        }
+    }
+
     #[test]
     fn a_read_count_gets_a_write_of_its_own_only_if_no_other_took_one() {
         let mut vitals = Vitals::default();

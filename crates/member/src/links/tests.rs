@@ -328,6 +328,22 @@ async fn a_peer_that_ends_its_link_while_its_frame_is_decoded_is_still_blamed() 
     assert!(matches!(hostile.answerer.next().await.event, Event::Garbled(CALLER)));
 }
 
+/// The large frame's decoding never begins, so no wait would be long enough.
+#[tokio::test]
+#[should_panic(expected = "the bundle waited for the bulk frame")]
+async fn known_issue_a_bundle_waits_while_a_bulk_frame_is_decoded() {
+    let mut hostile = Hostile::new().await;
+    let [_control, mut payload] = hostile.link().await;
+    let _busy = occupy(&hostile.answerer.pool, Work::DecodeBulk);
+    let empty = Bundle::new(CALLER, Cursor::default(), &[], |_| Signature([0; 64]));
+    let bundle = Message::Bundle(Arc::new(empty)).to_bytes();
+    let frames = [pieces(Class::Bulk, &[0; 2 * PIECE_BYTES]), pieces(Class::Urgent, &bundle)];
+    payload.write_all(&frames.concat()).await.unwrap();
+    payload.flush().await.unwrap();
+    let next = timeout(Duration::from_millis(500), hostile.answerer.next()).await;
+    assert!(next.is_ok(), "the bundle waited for the bulk frame");
+}
+
 fn pieces(class: Class, frame: &[u8]) -> Vec<u8> {
     let piece = |(nth, piece): (usize, &[u8])| {
         [&Header::Piece { class, left: frame.len() - nth * PIECE_BYTES }.encode(), piece].concat()

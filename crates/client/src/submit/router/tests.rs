@@ -409,3 +409,27 @@ fn in_an_overload_transactions_in_doubt_get_free_places_before_newer_ones() {
     let longest_ms = older.map(|&(_, wait_ms, _)| wait_ms).max();
     assert!(longest_ms < Some(1_500), "{longest_ms:?}");
 }
+
+/// The committee is slow, and stalls for a third of the time. The mute members send heartbeats. With f of
+/// them, the wait that is taken for an honest member's is that of the slowest.
+#[test]
+#[should_panic(expected = "mute members more than doubled the tail")]
+fn known_issue_members_that_keep_transactions_multiply_the_tail_of_a_slow_committee() {
+    let [honest_ms, attacked_ms] = [Conduct::Honest, Conduct::Mute].map(|conduct| {
+        let mut model = Model::new();
+        (model.consensus_ms, model.slower) = (500, (vec![3, 16], 2));
+        model.set([0, 1, 7, 11, 13, 21, 23, 24, 27, 28], conduct);
+        for _ in 0..10 {
+            model.run(1_000, 5);
+            let batch_limit = std::mem::take(&mut model.batch_limit);
+            model.run(500, 5);
+            model.batch_limit = batch_limit;
+        }
+        model.finish();
+        model.wait_ms(0, 0.99)
+    });
+    assert!(
+        attacked_ms < 2 * honest_ms,
+        "mute members more than doubled the tail: {attacked_ms} ms"
+    );
+}
