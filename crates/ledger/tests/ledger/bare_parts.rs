@@ -97,7 +97,8 @@ async fn a_member_that_takes_over_fetches_what_it_has_only_bare() {
     assert!((9..=48).contains(&peers.open[1].load(SeqCst)), "it reads ahead, within a bound");
 }
 
-/// Peers that answer for a batch only once the poster has asked for the hundredth after it.
+/// Peers that answer for a batch only once the poster has asked for as many after it as came before it, or
+/// for a hundred.
 struct DistantPeers {
     log: Vec<Batch>,
     highest_asked: watch::Sender<u64>,
@@ -108,8 +109,7 @@ impl Holders for DistantPeers {}
 impl Batches for DistantPeers {
     fn read(&self, from: Height, _: u32) -> Run {
         self.highest_asked.send_modify(|it| *it = from.0.max(*it));
-        // A turn starts slowly.
-        let due = if from.0 <= 300 { 0 } else { (from.0 + 100).min(self.log.len() as u64) };
+        let due = (from.0 + (from.0 - 1).min(100)).min(self.log.len() as u64);
         let (batch, mut asked) =
             (self.log[from.0 as usize - 1].clone(), self.highest_asked.subscribe());
         stream::once(
@@ -122,7 +122,7 @@ impl Batches for DistantPeers {
 /// A fetch takes two round trips across a continent and the holders' reads, or 200 ms. So a hundred at a
 /// time are 500 a second, and the backlog of an outage is posted in a fifteenth of its length.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_hundred_batches_of_a_backlog_are_gathered_at_all_times() {
+async fn the_batches_that_a_poster_gathers_at_once_double_up_to_a_hundred() {
     const BACKLOG: u64 = 840;
     // A post waits for those before it for a round at most.
     let ledger = TestLedger::with(Fixture::new(4), Duration::from_secs(60));
