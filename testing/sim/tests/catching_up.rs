@@ -158,3 +158,27 @@ fn known_issue_members_that_return_say_that_they_work_before_they_follow_the_blo
         assert_eq!(MemberSet::from_iter(later.map(|it| MemberId(it.host as u8))).len(), 13);
     }
 }
+
+/// Its link is slow when it returns, so it would otherwise take clients while it is 4 to 6 batches behind.
+#[test]
+fn with_fewer_copies_a_member_that_returns_takes_clients_only_once_it_follows_the_blocks() {
+    const BACK_MS: u64 = 4_500;
+    let calm = Experiment::of(
+        "--members 7 --copies 4 --bare-parts-from-mbit 0 --scale 20 --rate 40 --job-us 0 \
+         --signature-us 3 --mbit 1000 --ms 5000",
+    )
+    .scenario();
+    let member = calm.leaders(6..=6)[0];
+    let away = calm.with(2_000, BACK_MS - 2_000, &[member], Fault::LinksDown);
+    for mbit in [40, 70] {
+        let Outcome { answers, published_ms, .. } =
+            play(&away.clone().with(BACK_MS, 2_000, &[member], Fault::SlowLink(mbit)));
+        let taken = answers.iter().filter(|it| it.host == usize::from(member) && it.sent_ms > BACK_MS);
+        let first_ms = taken.map(|it| it.sent_ms).min().expect("it took no transaction");
+        let published = published_ms.iter().filter(|(_, at_ms)| **at_ms <= first_ms);
+        let heights = published.map(|(&(host, height), _)| (host, height.0));
+        let newest = heights.clone().map(|it| it.1).max().unwrap();
+        let own = heights.filter(|it| it.0 == usize::from(member)).map(|it| it.1).max().unwrap();
+        assert!(newest <= own + 2, "on {mbit} Mbit/s it was at {own} of {newest}");
+    }
+}
