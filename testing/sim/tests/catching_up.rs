@@ -173,7 +173,8 @@ fn with_fewer_copies_a_member_that_returns_takes_clients_only_once_it_follows_th
     for mbit in [40, 70] {
         let Outcome { answers, published_ms, .. } =
             play(&away.clone().with(BACK_MS, 2_000, &[member], Fault::SlowLink(mbit)));
-        let taken = answers.iter().filter(|it| it.host == usize::from(member) && it.sent_ms > BACK_MS);
+        let taken =
+            answers.iter().filter(|it| it.host == usize::from(member) && it.sent_ms > BACK_MS);
         let first_ms = taken.map(|it| it.sent_ms).min().expect("it took no transaction");
         let published = published_ms.iter().filter(|(_, at_ms)| **at_ms <= first_ms);
         let heights = published.map(|(&(host, height), _)| (host, height.0));
