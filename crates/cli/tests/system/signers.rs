@@ -8,6 +8,7 @@ use larkspur_proof::MemberId;
 use serde_json::Value;
 use tokio::{
     io::{AsyncBufReadExt, BufReader},
+    net::TcpSocket,
     process::{Child, Command},
 };
 use tokio_util::sync::CancellationToken;
@@ -20,7 +21,8 @@ use crate::{
 
 struct Signer {
     process: Child,
-    address: String,
+    /// It stays bound, so that no other test is given it while the signer is down.
+    port: TcpSocket,
 }
 
 impl Signer {
@@ -30,10 +32,13 @@ impl Signer {
         for scheme in ["bls", "ed25519", "ml-dsa-65"] {
             succeed(dir, &format!("signer new-key {scheme}.key --scheme {scheme}")).await;
         }
-        Self::start(dir, "127.0.0.1:0", "").await
+        let port = TcpSocket::new_v4().unwrap();
+        port.set_reuseaddr(true).and_then(|()| port.bind(([127, 0, 0, 1], 0).into())).unwrap();
+        Self::start(dir, port, "").await
     }
 
-    async fn start(dir: &Path, address: &str, flags: &str) -> Self {
+    async fn start(dir: &Path, port: TcpSocket, flags: &str) -> Self {
+        let address = port.local_addr().unwrap();
         let keys = "--key bls.key --key ed25519.key --key ml-dsa-65.key";
         let arguments = format!("--json signer {keys} --tls tls/signer --listen {address} {flags}");
         let mut command = Command::new(BINARY);
@@ -41,11 +46,13 @@ impl Signer {
         let mut process = command.kill_on_drop(true).spawn().unwrap();
         let line = BufReader::new(process.stdout.as_mut().unwrap()).lines().next_line().await;
         let started: Value = serde_json::from_str(&line.unwrap().expect("it starts")).unwrap();
-        Self { process, address: started["address"].as_str().unwrap().into() }
+        assert_eq!(started["address"], address.to_string());
+        Self { process, port }
     }
 
     fn flags(&self, id: &str) -> String {
-        format!("--signer https://{} --signer-tls tls/client --signer-key {id}", self.address)
+        let address = self.port.local_addr().unwrap();
+        format!("--signer https://{address} --signer-tls tls/client --signer-key {id}")
     }
 }
 
@@ -65,7 +72,7 @@ async fn a_member_certifies_through_a_signer_and_counts_as_one_fault_while_that_
 
     signer.process.kill().await.unwrap();
     fail(dir, &sign_as(0, digest), "could not certify in the next committee").await;
-    signer = Signer::start(dir, &signer.address, "").await;
+    signer = Signer::start(dir, signer.port, "").await;
     for member in 0..4 {
         succeed(dir, &sign_as(member, digest)).await;
     }
@@ -84,7 +91,7 @@ async fn a_member_certifies_through_a_signer_and_counts_as_one_fault_while_that_
 
     // With a second fault there is no quorum of shares, until the signer is back.
     stage.hit(Action::Kill, MemberId(3)).await;
-    let _signer = Signer::start(dir, &signer.address, "").await;
+    let _signer = Signer::start(dir, signer.port, "").await;
     assert!(stage.till.confirm(1).await[0].certified.certificate().signers.contains(remote));
     stage.status_once(remote, "has its signer again", |it| !it.is_signer_down).await;
     stage.hit(Action::Restart, MemberId(3)).await;
@@ -108,7 +115,7 @@ async fn the_ledger_signs_through_a_signer_and_waits_while_that_restarts() {
             let says = async || http_get(admin, "/readyz").await.unwrap_or_default();
             until("the ledger says why it waits", async || says().await.contains("its signer"))
                 .await;
-            signer = Signer::start(dir, &signer.address, "--may-appoint").await;
+            signer = Signer::start(dir, signer.port, "--may-appoint").await;
         }
         let made = succeed(dir, &new_key).await;
         restart_with(&mut stage, "next").await;
