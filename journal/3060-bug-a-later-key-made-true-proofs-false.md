@@ -27,9 +27,16 @@ A follower then raised `ledger_settlement` and stopped pruning, and a feed of an
 | Ask the ledger before raising the alarm | It would not be raised while the ledger is down. Not built. |
 | **Pass the round over (H16)** | Chosen. It costs nothing, as the ledger serves all of history under its present key, and feeds and followers poll it. |
 
-A client that has not learnt of the retirement still believes the old key, as it must.
+A client that has not learnt of the retirement still believes the old key, as it must. So does one that gets such a round from the ledger's own URL, which is trusted.
 
 ## Members that repeat an earlier confirmation
 
 A client that pins a later file cannot verify a member's answer to a transaction that an earlier epoch confirmed. Rust banned the member, and Python and TypeScript ended the whole stream to it, with every other transaction in it.
 All three now take that answer as the refusal `already_sequenced`, which any member could have given anyway. The outcome is unknown, and a wallet asks the ledger.
+
+## Under faults
+
+The fault player's `keys` run, with ML-DSA from the start, all three SDKs' customers, and six new keys beside wipes and restores (seed 618942787, 500 a second, a development build on four cores): 122,647 confirmations, and no violation in the audit, the wallets, the shop's proofs or `reconcile`.
+It failed `auditors_receipts`, which verifies a receipt offline with only the first file. That needs `--closing-proofs`, and says so. The three receipts that we tried then verified. The manual had promised that any epoch's file would do.
+
+The first test of real processes failed about one run in eight. It asked a follower that skips history for an id, which may rightly be `pruned` there. It now reads that follower's status.

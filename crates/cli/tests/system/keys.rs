@@ -11,7 +11,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     epochs::pay_without_fail,
-    followers::start_follower,
+    followers::{start_follower, start_follower_with_urls},
     old_ledger::{restore, save, start_ledger},
     stage::{Stage, committee_of, larkspur, until, within},
 };
@@ -177,12 +177,16 @@ async fn all_who_have_the_first_file_catch_up_with_more_keys_than_a_signature_ca
         succeed(dir, command).await;
     }
     fail(dir, "verify rent.lksp", "it may be genuine").await;
-    for arguments in
-        ["--data whole --archive archive", "--data recent --skip-history --settled-only"]
-    {
-        let (_follower, url) = start_follower(&stage, arguments).await;
-        let options = Options { ledger_url: Some(url), ..Options::default() };
-        assert_served(&stage, &Client::new(first.clone(), options).unwrap(), 3).await;
+    for arguments in ["--data whole", "--data recent --skip-history --settled-only"] {
+        let (_follower, urls) = start_follower_with_urls(&stage, arguments).await;
+        let follower_urls = vec![urls["url"].as_str().unwrap().to_owned()];
+        let options = Options { follower_urls, ..Options::default() };
+        let client = Client::new(first.clone(), options).unwrap();
+        let is_level = |it: MemberStatus| {
+            it.certified.is_some_and(|it| it.header.epoch == 4)
+                && it.final_round.is_some_and(|it| it.signature.key_number() == 3)
+        };
+        until("it has caught up", async || client.source_status(0).await.is_ok_and(is_level)).await;
     }
     stage.finish().await;
 }
