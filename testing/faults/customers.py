@@ -94,6 +94,8 @@ class Customers:
         self.paid.mkdir(parents=True)
         self.larkspur = CommandLine(cluster, cluster.args.larkspur, self.directory)
         self.verdicts: list[Verdict] = []
+        # An offline verifier needs them for a later key of the ledger.
+        self.closing = [f"--closing-proofs={cluster.out}/epochs.lkcp"] * bool(cluster.args.spares)
         # Of each settled position.
         self.entries: dict[str, dict[str, Any]] = {}
         self.clerk = Clerk(cluster, self.directory)
@@ -189,8 +191,7 @@ class Customers:
         proof = file.with_name("settlement.json")
         ledger_url = json.loads(Path(c.committee).read_text())["ledger"]["url"]
         proof.write_text(http(f"{ledger_url}/v1/positions/{position}", timeout=10)[1])
-        closing = [f"--closing-proofs={c.out}/epochs.lkcp"] if c.args.spares else []
-        self.larkspur.must(*command, f"--proof={proof}", *closing)
+        self.larkspur.must(*command, f"--proof={proof}", *self.closing)
         return [("receipts_pruned", [f"{position} is not pruned: {answer}"] * (not is_pruned))]
 
     def _check_receipts(self, settled: list[Line]) -> Iterator[Verdict]:
@@ -212,6 +213,6 @@ class Customers:
                 {"settled_by_round": str(int(receipt["settled_by_round"]) - 1)},
             ]:
                 file.write_text(json.dumps({**receipt, **change}))
-                is_valid = self.larkspur("verify", str(file))[0] == DONE
+                is_valid = self.larkspur("verify", str(file), *self.closing)[0] == DONE
                 problem = [f"{receipt} with {change}: valid is {is_valid}"]
                 yield "auditors_receipts", problem * (is_valid == bool(change))
