@@ -12,6 +12,7 @@ import base64
 import json
 import subprocess
 import threading
+import time
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from pathlib import Path
@@ -26,6 +27,7 @@ from upgrade import DONE, CommandLine
 
 PAYERS = ["payer-0", "payer-1", "typescript"]
 RECEIPTS = 20
+STALL_SECONDS = 20
 
 
 class Line(NamedTuple):
@@ -163,8 +165,18 @@ class Customers:
         last = self.larkspur.must("submit", "--lifetime=10", "--out=last.lkpc", "the end")["id"]
         follow = [self.larkspur.binary, "--json", "follow", "--settled", "--from-height=1"]
         follow += [f"--committee={self.cluster.committee}"]
-        command = [*DIES_WITH_US, "env", *self.cluster.client_settings(), "timeout", "60", *follow]
+        command = [*DIES_WITH_US, "env", *self.cluster.client_settings(), *follow]
+        entry: dict[str, Any] = {}
+
+        def end_a_stall() -> None:
+            before = None
+            while entry is not before:
+                before = entry
+                time.sleep(STALL_SECONDS)
+            feed.kill()
+
         with self.cluster.spawn(command, stdout=subprocess.PIPE) as feed:
+            threading.Thread(target=end_a_stall, daemon=True).start()
             for entry in map(json.loads, feed.stdout):
                 if entry.get("id") == last:
                     feed.terminate()
@@ -173,7 +185,7 @@ class Customers:
                 if payload.startswith((b"order ", b"trade ")):
                     self.entries[entry["position"]] = entry
                     yield Line("settled", payload.decode(), entry["position"])
-        raise AssertionError("the settled log did not reach the last transaction")
+        raise AssertionError(f"the settled log stopped at height {entry.get('height')}")
 
     def _make_receipt(self, transaction: Path, file: Path, settled: list[Line]) -> list[Verdict]:
         """The ledger may say `pruned` of the id only if it has pruned that batch.
