@@ -3,6 +3,9 @@
 usage: customer.py payer|trader|reader COMMITTEE PAID FOLLOWER_URL [ETHEREUM_URL SETTLEMENT_URL]
 """
 
+# The rest of the player has no annotations.
+# mypy: allow-untyped-calls
+
 import asyncio
 import functools
 import itertools
@@ -30,6 +33,7 @@ from larkspur import (
     Verifier,
     Wallet,
 )
+from system import http
 
 KEY = SenderKey(bytes([7] * 32))
 # Shorter than an outage, so that wallets must prove transactions dead, and streams break.
@@ -116,7 +120,12 @@ async def trade(client: Client) -> None:
             await asyncio.sleep(1 / TRADES_A_SECOND)
 
 
-async def read(client: Client) -> None:
+def oldest_height(follower: str) -> int:
+    status, text = http(f"{follower}/v1/status")
+    return int(json.loads(text).get("oldest_height") or 0) if status == 200 else 0
+
+
+async def read(client: Client, follower: str) -> None:
     """Follows the others' entries, and goes on from where it was if the feed gives up."""
     height = 1
     while True:
@@ -127,8 +136,8 @@ async def read(client: Client) -> None:
                 height += 1
         except Refusal as refusal:
             print(f"the feed gave up at {height}: {refusal}", file=sys.stderr)
-            if refusal.code == "pruned":
-                report("pruned", position=height)
+            if refusal.code == "pruned" and (oldest := oldest_height(follower)):
+                report("pruned", b"%d" % oldest, height)
                 height += 1
             else:
                 await asyncio.sleep(1)
@@ -141,8 +150,10 @@ async def main(role: str, committee: str, directory: str, follower: str, *chain:
     async with Client(Committee.load(committee), options) as client:
         if role == "payer":
             await pay(client, Path(directory))
+        elif role == "trader":
+            await trade(client)
         else:
-            await (trade if role == "trader" else read)(client)
+            await read(client, follower)
 
 
 asyncio.run(main(*sys.argv[1:]))

@@ -151,11 +151,12 @@ class Customers:
         return [*self.verdicts, *judge(told, settled), *falsify(told, settled), *receipts]
 
     def _place_pruned(self, told: list[Line]) -> list[Line]:
-        """Turns the heights that the reader skipped into positions. The follower must lack them."""
-        c, heights = self.cluster, {int(it.position) for it in told if it.what == "pruned"}
-        is_true = c.args.prune_by_archive and max(heights, default=0) < c.oldest_height(c.follower)
-        problem = [f"{len(heights)} heights were called pruned"]
-        self.verdicts.append(("senders_feed", problem * bool(heights and not is_true)))
+        """Turns skipped heights into positions. Each comes with the follower's oldest then."""
+        heights = {int(it.position): int(it.payload) for it in told if it.what == "pruned"}
+        for height, oldest in heights.items():
+            is_true = self.cluster.args.prune_by_archive and height < oldest
+            problem = [f"{height} was called pruned, and the oldest was {oldest}"]
+            self.verdicts.append(("senders_feed", problem * (not is_true)))
         skipped = [at for at, entry in self.entries.items() if int(entry["height"]) in heights]
         rest = [it for it in told if it.what != "pruned"]
         return rest + [Line("pruned", "", it) for it in skipped]
