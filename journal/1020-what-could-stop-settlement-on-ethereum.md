@@ -54,4 +54,4 @@ We expected the trouble in the contract's assembly. The worst fault was one `if`
 
 ## Latency
 
-[Ethereum costs under 3%](../docs/performance.md#on-ethereum) at 40,000 a second, although rounds of 4 s make members absorb them 180 times as often as on the main network.
+[Ethereum costs under 3%](3141-the-results-before-0-3-0.md#on-ethereum) at 40,000 a second, although rounds of 4 s make members absorb them 180 times as often as on the main network.

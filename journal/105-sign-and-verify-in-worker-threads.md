@@ -27,7 +27,7 @@ their subgroups, so those rules have one implementation. `@chainsafe/blst` puts 
 ## Two designs
 
 `sdk/bench.py`, four members, three runs on an AMD EPYC of family 25, in thousands a second. The raw reports are
-`docs/performance/sdks/ae1ee1b.jsonl` and `c098995.jsonl`.
+`journal/3141/sdks/ae1ee1b.jsonl` and `c098995.jsonl`.
 
 | | sign, submit, verify | verify offline | read the stored log |
 |---|---|---|---|

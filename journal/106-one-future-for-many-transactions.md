@@ -8,7 +8,7 @@ The Python SDK already used asyncio and the gRPC stream, but `bench.py` measured
 ## Two designs
 
 `sdk/bench.py`, four members, three runs on an AMD EPYC of family 25, in thousands a second. The raw reports are
-in `docs/performance/sdks/`.
+in `journal/3141/sdks/`.
 
 | | signing included | signed beforehand |
 |---|---|---|

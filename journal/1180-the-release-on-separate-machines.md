@@ -36,7 +36,7 @@ Four cores with IFMA, at 40,000 a second. It tried the new cases on `0f172138`, 
 
 ## The second sitting
 
-[The performance page](../docs/performance.md#the-committee) has its figures, for `7123762d`. These machines had no AVX-512, so they do not test the targets for capacity, which assume IFMA, and cannot be compared with 870's.
+[The performance page](3141-the-results-before-0-3-0.md#the-committee) has its figures, for `7123762d`. These machines had no AVX-512, so they do not test the targets for capacity, which assume IFMA, and cannot be compared with 870's.
 Their hosts took far less time than in 870. Three runs gave no report:
 
 - The first at 250,000 a second, and the first power cut, began late, and their loads refused to start.

@@ -31,7 +31,7 @@ Each call takes the first connection with the fewest calls, so that a light load
 
 The two builds alternated: "harness: measure readers and posts over a long round trip, with TCP's window modelled", and its child, "feeds: read a distant log over several connections, since one carries only a TCP window in a round trip".
 Other work kept the load average between 29 and 124 on 32 cores, so the slower runs say little. One run of the parent was killed when the machine ran out of memory, and we added a pair.
-[The raw results](../docs/performance/readers.jsonl) have the flags. Each figure includes the start on one connection, which is a tenth or more of so short a run.
+[The raw results](3141/readers.jsonl) have the flags. Each figure includes the start on one connection, which is a tenth or more of so short a run.
 
     cargo run --release -p larkspur-harness --example readers -- --rate 400000 --megabytes 600 --seconds 3
 

@@ -27,7 +27,7 @@ It costs 57 bytes an entry for as long as the batch is kept, where members had 4
 
 ## The numbers
 
-Four members, the ledger, a follower and the client all shared three cores, and other work shared the disk. Each figure is one run. CPU is all that the node used meanwhile, for each answer. [The reports](../docs/performance/reading) have more.
+Four members, the ledger, a follower and the client all shared three cores, and other work shared the disk. Each figure is one run. CPU is all that the node used meanwhile, for each answer. [The reports](3141/reading) have more.
 
     larkspur-appbench look-ups --rate 4000 --seconds 8 --trial-seconds 1
     larkspur-appbench look-ups --rate 40000 --seconds 5 --trial-seconds 1

@@ -22,7 +22,7 @@ But a voucher already lets a header up to 256 later stand for an earlier one. So
 
 ## The numbers
 
-Everything shared three cores. Each figure is one run, and [the reports](../docs/performance/reading) have more.
+Everything shared three cores. Each figure is one run, and [the reports](3141/reading) have more.
 
 | `larkspur-appbench history`, with 8-byte payloads | |
 |---|---|

@@ -20,7 +20,7 @@ None of those was built.
     larkspur-appbench look-ups --rate 40000 --seconds 5 --trial-seconds 3
     taskset -c A,B larkspur-appbench look-ups --rate 40000 --seconds 4 --trial-seconds 3 --follower-cores C
 
-Each row is one run, after the load had ended, with the disks in memory. Each cell is by id, and then by position. A profiler ran during parts of both runs before the change. [The reports](../docs/performance/reading) have more.
+Each row is one run, after the load had ended, with the disks in memory. Each cell is by id, and then by position. A profiler ran during parts of both runs before the change. [The reports](3141/reading) have more.
 
 | a follower | capacity, a second | answered when offered twice that | share | refused | median of the answers |
 |---|---|---|---|---|---|

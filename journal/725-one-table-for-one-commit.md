@@ -13,7 +13,7 @@ That came from 31 members on one machine of 32 cores, and we took it for the cos
 The ranges overlap, and the fixes cost 8% more CPU. The raw reports of those runs are not in the repository.
 
 **What we chose.** [The page](../docs/performance.md) has `df182bc1`'s runs, their method, and a line for each limit. Deleting the older runs would have lost misses that nobody has shown to be fixed,
-and the only measurements of the SDKs, followers and ports. So they are below, as the page had them. Their raw reports stay in `docs/performance/`.
+and the only measurements of the SDKs, followers and ports. So they are below, as the page had them. Their raw reports stay in `journal/3141/`.
 
 Latency runs from the moment a transaction was due until its client has verified the pre-confirmation. Load is open-loop, every signature is checked, every disk is synced, and settlement is running.
 No finished run of a series is left out. Except in the first section, every figure predates the fixes in [the list of bugs](BUGS.md).
@@ -47,7 +47,7 @@ The ledger also needs twice the disk, and twice the memory for ids. The changelo
 ## The committee
 
 Each of 31 members has a four-core virtual machine. They are in four regions, on the `continent` topology, and
-the load is 40,000 transactions a second for 12 s, with early certificates, at commit `a5eac5d` ([raw reports](../docs/performance/committee)).
+the load is 40,000 transactions a second for 12 s, with early certificates, at commit `a5eac5d` ([raw reports](3141/committee)).
 Every transaction was confirmed and settled. The ten that are down include all of region 1; we did not try the other regions on this commit.
 
 | | p50, ms | p99, ms | worst p99 of any 5 s |
@@ -83,7 +83,7 @@ Unless they name a later run, these were measured on version 0.1, and we have no
 
 One member of four, at `0b9ee96`, on loopback. Quiet clients submit once in ten seconds, and busy ones as
 soon as they are answered. Each row is one run of 20 s on 32 cores with a load average of 25 to 58 from
-other work, so the latencies are rough. The [raw output](../docs/performance/connections.txt) is from
+other work, so the latencies are rough. The [raw output](3141/connections.txt) is from
 `cargo run --release --example connections -- target/release/larkspur http 10000 100`, and the like.
 
 | connections | confirmed a second | p50/p99 ms | told `overloaded` | closed unanswered | member's cores | MiB |
@@ -101,7 +101,7 @@ other work, so the latencies are rough. The [raw output](../docs/performance/con
 One client process against a committee on the same 32-core machine (AMD EPYC, family 25, without AVX-512), with
 Node 20.20, Python 3.11 and payloads of 256 bytes. Figures are thousands of verified transactions a second, at
 commit `c098995`. The first three of a cell are runs with four members. The one in brackets had 31, which left the
-client short of CPU. **Bold misses the target.** No transaction failed. [The raw reports](../docs/performance/sdks/c098995.jsonl)
+client short of CPU. **Bold misses the target.** No transaction failed. [The raw reports](3141/sdks/c098995.jsonl)
 come from `sdk/bench.py --install && sdk/bench.py --seconds 8`.
 
 | | target | TypeScript | Python |
@@ -123,7 +123,7 @@ event-loop delay was then at most 13 ms at p99, and 30 ms at worst. It was 12 an
 Python is limited by Ed25519 on the interpreter's one thread. Its slow runs with many at a time, and with what others
 signed, point to needless resending, which has since been [fixed](106-one-future-for-many-transactions.md)
 but not measured again on that machine. On a faster one (EPYC with AVX-512) that was busy with other work, at a load
-average of 40 to 74, [one run of `63d3e1c`](../docs/performance/sdks/63d3e1c.jsonl) gave Python 26.0 for signing, submitting and
+average of 40 to 74, [one run of `63d3e1c`](3141/sdks/63d3e1c.jsonl) gave Python 26.0 for signing, submitting and
 verifying many at a time, and 19.1 offline.
 
 ## A follower and an application
@@ -131,8 +131,8 @@ verifying many at a time, and 19.1 offline.
 Three runs of [`testing/appbench/measure`](../docs/benchmarking.md#a-follower-and-an-application) at `6c8964b`, on one
 idle 32-core AMD EPYC. The committee has four members on `continent`, the load is 40,000 transactions a second,
 and the follower is pinned to four cores. Readers and the application reach it over loopback, without TLS. Every
-transaction was confirmed. The raw reports are [follower.jsonl](../docs/performance/follower.jsonl) and
-[payments.jsonl](../docs/performance/payments.jsonl).
+transaction was confirmed. The raw reports are [follower.jsonl](3141/follower.jsonl) and
+[payments.jsonl](3141/payments.jsonl).
 
 | ms, in each run | p50 | p99 | maximum |
 |---|---|---|---|
@@ -152,7 +152,7 @@ second copy caught up within 1.3 s of each SIGKILL, and reached the same state h
 [The benchmark](../docs/benchmarking.md#distant-readers) reads a backlog of 300 to 800 MB over a round trip of 80 ms, and verifies every batch.
 Each connection gets a TCP window of 2 MiB, which is what real machines gave with Linux's default buffers. The last column stands for
 servers whose `net.ipv4.tcp_wmem` has been raised. All ran in one process, with its files in memory, on 32 cores with a load average of 29 to 102 from
-other work. [The raw results](../docs/performance/readers.jsonl) are those marked `after`, and [journal 180](180-read-the-log-over-several-connections.md) names the commit.
+other work. [The raw results](3141/readers.jsonl) are those marked `after`, and [journal 180](180-read-the-log-over-several-connections.md) names the commit.
 
 | MB/s, in each run | 40,000 a second | 400,000 a second | a million, with a window of 32 MiB |
 |---|---|---|---|
@@ -172,7 +172,7 @@ other work. [The raw results](../docs/performance/readers.jsonl) are those marke
 ## Ports under attack
 
 One address without a token [attacks each endpoint in turn](../docs/benchmarking.md#ports-under-attack), beside a light client. This is
-[one run](../docs/performance/ports.txt) at commit `a2ebfcd`, on 32 otherwise idle cores. Before the HTTP/2 server was replaced, 8 of 293 measurements on a busy machine exceeded 50 ms.
+[one run](3141/ports.txt) at commit `a2ebfcd`, on 32 otherwise idle cores. Before the HTTP/2 server was replaced, 8 of 293 measurements on a busy machine exceeded 50 ms.
 
 | server | attacks | median rise of p99, ms | greatest rise, ms | attacks over 50 ms | peak memory, MiB |
 |---|---|---|---|---|---|

@@ -28,7 +28,7 @@ In every run below, all that was confirmed settled in place, and no outcome was 
 *µs* is a member's CPU for a transaction. *Steal* is the time that its host took from the worst member. It varies so much that **a single pair of runs shows little**.
 
 A run's name is its case. A number of three or four digits is thousands offered a second, and otherwise the rate is 40,000. `down1` and `down2` have ten down from that region, and 12 or 20 is the ms between blocks.
-[The performance page](../docs/performance.md#the-method) describes the faults. The builds that have no commit were incremental, which may cost a little:
+[The performance page](3141-the-results-before-0-3-0.md#the-method) describes the faults. The builds that have no commit were incremental, which may cost a little:
 
 - *frequent* is 740's code on `b206d305`, with blocks every 20 ms. *cheap* is 940's, and *cheap-old-sdk* that without the SDK's choice of members.
 - *wide* is `b206d305` with growing blocks and more threads. *merged* adds *cheap*, relief, slow start and striped posting.

@@ -608,3 +608,4 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [2395](2395-bug-wrong-arguments-and-waits.md) One wrong argument stalled other callers, and two waits gave up.
 - [2403](2403-bug-a-backlog-expired-on-the-way.md) Under overload, the lanes carried transactions that expired on the way.
 - [2941](2941-an-abandoned-ledger-key.md) A ledger key that was appointed and then abandoned made genuine receipts and archives look forged.
+- [3060](3060-bug-a-later-key-made-true-proofs-false.md) Bug: a later key of the ledger made true proofs false.

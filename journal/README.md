@@ -92,6 +92,7 @@ These decisions still shape the design. The sections after this one list every d
 - [2422](2422-each-lane-has-its-own-advance.md) Each lane has its own limit on optimistic proposals, so attackers cannot use up the others'. One heavy lane pays 14 ms.
 - [2441](2441-fetch-a-stockpile-first-and-owe-it-in-turns.md) Against stockpiles, members fetch before ordering, and a leader owes one turn of a lane at a time. Fetching alone was not enough, and the rest weakens the bound for busy lanes.
 - [2400](2400-version-11-and-the-upgrade.md) Protocol 11 reserves a bulk lane for each member, keeps every old header, and is reached by a change of committee.
+- [3000](3000-stockpiles-wait-until-they-are-fetched.md) Stockpiles wait until they are fetched.
 
 ## Storage and recovery
 
@@ -202,6 +203,8 @@ These decisions still shape the design. The sections after this one list every d
 - [144](144-keep-the-ledgers-own-records-twice.md) The ledger keeps rounds, forced transactions and headers in two copies, and can fetch any batch again.
 - [640](640-the-seam-to-the-base-ledger.md) Members and followers see the base ledger only through three traits.
 - [621](621-the-ledger-has-no-default-mirror.md) The ledger has no default mirror, which deletes the record of its last start.
+- [3040](3040-a-backlog-of-partial-batches.md) A backlog of partial batches.
+- [3042](3042-liars-that-fail-one-after-another.md) Liars that fail one after another.
 
 ## SDKs
 
@@ -317,6 +320,13 @@ These decisions still shape the design. The sections after this one list every d
 - [2960](2960-a-hundred-members-on-separate-machines.md) A hundred members world-wide confirm 100,000 a second, also while two regions fail.
 - [2961](2961-memory-with-no-sender-repeated.md) At 250,000 a second from senders that never repeat, a member levels off at 1.8 GiB.
 - [2962](2962-fewer-copies-on-31-machines.md) Where the time goes with 12 copies: 550,000 a second through failures on fast machines, and about 360,000 on slower ones.
+- [3020](3020-send-near-leaders-the-payloads.md) Send near leaders the payloads.
+- [3021](3021-what-is-left-of-the-median.md) What is left of the median.
+- [3041](3041-the-ledger-at-the-peak.md) The ledger and its readers at 600,000 a second.
+- [3061](3061-reading-on-cores-of-its-own.md) Reading, on cores of its own.
+- [3140](3140-release-0-3-0-on-31-machines.md) Release 0.3.0 on 31 machines.
+- [3141](3141-the-results-before-0-3-0.md) The page of results before 0.3.0.
+- [3101](3101-attacks-on-31-machines-before-0-1-0.md) Sixteen attacks on 31 machines, before 0.1.0.
 
 ## Testing
 
@@ -365,6 +375,8 @@ These decisions still shape the design. The sections after this one list every d
 - [2442](2442-model-the-verdict-by-acknowledgements.md) Acknowledgements as the verdict on signatures, which members do not use. A model shows six rules that it needs.
 - [2821](2821-count-the-copies.md) The simulator counts the copies of every payload. It found two losses at a change of committee, and a member that was ready too soon.
 - [2940](2940-the-new-features-together.md) Orders, new keys, fewer copies and restarts, tried together from outside. It found one wrong answer, and that backlogs of partial batches drain slowly.
+- [3001](3001-weakened-tests-and-suspected-issues.md) Weakened tests, suspected issues, and a reading of stepping in and of owed batches.
+- [3080](3080-a-hunt-for-checks-that-fail-by-chance.md) # A hunt for checks that fail by chance.
 
 ## The repository
 
@@ -383,6 +395,8 @@ These decisions still shape the design. The sections after this one list every d
 - [2802](2802-a-sudden-high-load.md) A network with fewer copies starts with a wide window and large blocks, and takes manifests as soon as its lanes are busy.
 - [2840](2840-vote-on-claims.md) With fewer copies, a vote is signed at once and withheld until its payloads are stored. Verdicts may come later, and members step in for lanes that lack claims.
 - [2540](2540-split-the-command-line.md) The command line is two libraries and an empty binary, so an edit to the protocol compiles a third less.
+- [3120](3120-a-manual-that-says-each-thing-once.md) A manual for users that says each thing once.
+- [3130](3130-a-short-manual-for-operators.md) A short manual for operators.
 
 ## The old words
 
