@@ -1,4 +1,4 @@
-# A hunt for checks that fail by chance
+# 3080. A hunt for checks that fail by chance
 
 ## The problem
 

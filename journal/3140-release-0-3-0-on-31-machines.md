@@ -27,7 +27,7 @@ The same build and rate gave 240/404 and 379/688 within three minutes. Only that
 - **Seven runs have no whole report.** On set B the ledger's host took five of its cores, and we had cut the time for checking too short: two runs at 320,000, one at 220,000, and both of `4e01fe61` at 160,000. On set A, `21f48316` at 450,000 ran out of time too, and we stopped its run with stockpiles too soon.
 - **One more is void**: `4e01fe61` at 240,000 began while we were still measuring the links.
 - **The ledger's feed is faster** ([3041](3041-the-ledger-at-the-peak.md)). At 450,000 the checker was at most 4.9 s behind, and 17.4 s with `21f48316`. That is one run each.
-- **Without IFMA, an overload no longer lowers the rate.** Offered 600,000, set F confirmed 366,000 to 448,000 in each second, where 2962's fell below 300,000.
+- **Without IFMA, an overload no longer lowers the rate.** Offered 600,000, set F confirmed 366,000 to 448,000 in each second from the third on, where 2962's fell below 300,000.
 - **Blocks every 20 ms lost** to 32 ms in both pairs on set F.
 
 ### Stockpiles are not cured
