@@ -10,17 +10,17 @@ Promises that no run from outside reaches have a table of their own, so that a r
 ## On 31 machines
 
 The question: do the promises hold at full size, through a real power cut of every machine, a leader's death with 300,000 in flight, and 29 million unsettled, with 21 copies and with 12? One machine cannot carry that load.
-[The page](../docs/promises.md#on-31-machines) has the results, and [the sums of the reports](3100/31-machines.txt) every count. Members had eight cores. Eight machines ran 8 or 16 recorders, rounds were 2 s, and the runs with 12 copies took bare parts from 10 Mbit/s on. The recorder has a new flag for bursts.
+[The page](../docs/promises.md#on-31-machines) has the results, and [the sums of the reports](3100/31-machines.txt) every count. Members had eight virtual cores, of which their hosts took 1.5 to 2 at the median, and up to 5 of one ledger's. Eight machines ran 8 or 16 recorders, rounds were 2 s, and the runs with 12 copies took bare parts from 10 Mbit/s on. The recorder has a new flag for bursts.
 
 **All 67.2 million confirmations settled at their positions.** These checks failed:
 
 | run | failure | cause |
 |---|---|---|
-| Both at 40,000 | `p3_fast`, 12 and 11 of 32 | The 10 s in which ten members died and returned had p50s of 437 to 566 ms. The bursts' windows, and one more, missed the p99. We did not find why the median was so much worse than in the benchmark. |
+| Both at 40,000 | `p3_fast`, 12 and 11 of 32 | The 10 s in which ten members died and returned had p50s of 437 to 566 ms. The bursts' windows, and one more, missed the p99. The stolen cores are a likely cause, which we did not show. |
 | 12 copies, at 40,000 | `settles_in_time`, 55 of 9,843 | All were certified within 0.2 s, just after the second burst and its leader's death. Not traced. |
 | Both at 200,000 | `p3_fast` | That is five times the promised load. The p50s of 5 s were 0.2 to 5.3 s. |
 | 12 copies, at 200,000 | `settles_in_time`, 2,018 of 5,342 | The ledger had been down for 24 s. It was level 34 s after its return, and at first took only 15 to 20 of the large partial batches a second. |
-| The same | `faults_played` | The power cut came about 12 s late, so members started again after the time that the schedule gave them. All 31 did start again. |
+| The same | `faults_played` | The power cut came 14 s late, so members started again after the time that the schedule gave them. All 31 did start again. |
 | 21 copies, at 200,000 | `p4_true_refusal`, `p6_no_crash`, `p6_returns`, `keeps_confirming` | **We sized this run wrongly.** From a rehearsal with four members we expected 210 bytes of disk for each transaction, and it took about 270. We had also lowered `min_free_disk_mib` to 128. The disks filled at 29.6 million. The audit had no such fault in its schedule, so it called each `disk_full` false and each exit a crash. |
 | The same | `p8_receipt_honoured`, `true_dead` | The ledger settled all that was confirmed, which members posted from their full disks. But no quorum stayed up, so the long round's forced transactions never entered the log. |
 | The same | `p4_answered`, 920 | Those that we read were sent to one member in the second before it stopped for a failed write. |
