@@ -177,6 +177,9 @@ async fn all_who_have_the_first_file_catch_up_with_more_keys_than_a_signature_ca
         succeed(dir, command).await;
     }
     fail(dir, "verify rent.lksp", "it may be genuine").await;
+    let (_follower, url) = start_follower(&stage, "--data archiving --archive archive").await;
+    let options = Options { ledger_url: Some(url), ..Options::default() };
+    assert_served(&stage, &Client::new(first.clone(), options).unwrap(), 3).await;
     for arguments in ["--data whole", "--data recent --skip-history --settled-only"] {
         let (_follower, urls) = start_follower_with_urls(&stage, arguments).await;
         let follower_urls = vec![urls["url"].as_str().unwrap().to_owned()];
