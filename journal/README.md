@@ -376,6 +376,7 @@ These decisions still shape the design. The sections after this one list every d
 - [2821](2821-count-the-copies.md) The simulator counts the copies of every payload. It found two losses at a change of committee, and a member that was ready too soon.
 - [2940](2940-the-new-features-together.md) Orders, new keys, fewer copies and restarts, tried together from outside. It found one wrong answer, and that backlogs of partial batches drain slowly.
 - [3001](3001-weakened-tests-and-suspected-issues.md) Weakened tests, suspected issues, and a reading of stepping in and of owed batches.
+- [3100](3100-the-check-of-0-3-0.md) The check of 0.3.0's promises, on 31 machines and on one.
 - [3080](3080-a-hunt-for-checks-that-fail-by-chance.md) A hunt for checks that fail by chance.
 
 ## The repository
