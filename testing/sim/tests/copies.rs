@@ -93,8 +93,19 @@ fn holders_that_stop_claiming_lose_their_duties() {
 
 #[test]
 fn a_leaders_private_blocks_cost_no_honest_holder_its_duties() {
+    assert_that_honest_holders_keep_their_duties(Attack::PrivateBlocks);
+}
+
+#[test]
+fn blocks_that_all_attackers_conceal_cost_no_honest_holder_its_duties() {
+    assert_that_honest_holders_keep_their_duties(Attack::ConcealedBlocks);
+    let attacked = busy(0, 7).attacked_by(&[1, 4], &[Attack::ConcealedBlocks]);
+    assert!(play(&unsettled(attacked)).transactions > 100);
+}
+
+fn assert_that_honest_holders_keep_their_duties(attack: Attack) {
     let calm = busy(0, 10);
-    let attacked = calm.clone().attacked_by(&calm.leaders(2..=4), &[Attack::PrivateBlocks]);
+    let attacked = calm.clone().attacked_by(&calm.leaders(2..=4), &[attack]);
     let attacked = Scenario { healed_ms: 4_000, ..attacked };
     let outcome = play(&attacked);
     assert!(outcome.coverage.count(Path::Tc) > 0);

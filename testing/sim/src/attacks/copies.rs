@@ -1,11 +1,11 @@
 //! Attacks on a committee with fewer copies: on manifests and holders (J1 to J5), on storage claims
 //! (V10, V11), and on stepping in (K5).
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use larkspur_proof::{MemberId, MemberSet, Signature, codec::Codec};
 use larkspur_protocol::{
-    Acknowledgements, Appointment, Bundle, BundleRef, Event, Manifest, Message, Status,
+    Acknowledgements, Appointment, BlockId, Bundle, BundleRef, Event, Manifest, Message, Status,
 };
 
 use super::{Behavior, Context, SMALL_BYTES, keep_lanes, load::CYCLE_MS};
@@ -253,6 +253,38 @@ impl Behavior for PrivateBlocks {
             context.honest.iter().skip(context.committee.max_faulty()).any(|it| it == to);
         (!(is_hidden && matches!(sent, Message::Proposal(..) | Message::Blocks(..))))
             .then_some(sent)
+    }
+}
+
+/// Like [`PrivateBlocks`], but the attackers also hide their votes and claims for those blocks, from
+/// which the other honest members would learn to fetch them.
+#[derive(Default)]
+pub struct ConcealedBlocks {
+    private: BTreeSet<BlockId>,
+}
+
+impl Behavior for ConcealedBlocks {
+    fn on_event(&mut self, context: &mut Context, event: &Event) -> bool {
+        if let Event::Message(from, Message::Proposal(block, _)) = event
+            && !context.honest.contains(*from)
+        {
+            self.private.insert(block.id());
+        }
+        true
+    }
+
+    fn on_send(&mut self, context: &mut Context, to: MemberId, sent: Message) -> Option<Message> {
+        let is_private = match &sent {
+            Message::Proposal(block, _) => {
+                self.private.insert(block.id());
+                true
+            }
+            Message::Vote(vote) => self.private.contains(&vote.ballot.block),
+            Message::Stored(block, _) | Message::Claim(block, _) => self.private.contains(block),
+            _ => false,
+        };
+        let mut unaware = context.honest.iter().skip(context.committee.max_faulty());
+        (!(is_private && unaware.any(|it| it == to))).then_some(sent)
     }
 }
 
