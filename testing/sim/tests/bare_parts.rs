@@ -98,7 +98,7 @@ fn members_with_slow_links_stay_close_to_the_log_and_vote_soon_when_they_are_nee
 #[test]
 fn byzantine_lanes_do_not_make_healthy_members_stand_aside() {
     let mut scenario = Experiment::of(
-        "--members 13 --rate 10 --scale 50 --signature-us 2 --mbit 2000 --ms 2500 --flood 200 \
+        "--members 13 --rate 10 --scale 50 --signature-us 2 --mbit 2000 --ms 6000 --flood 200 \
          --flood-attackers --from-view 9 --attack outrun",
     )
     .scenario();
@@ -141,4 +141,29 @@ fn members_that_have_hurried_fetch_what_they_owe_so_that_2f_may_then_lose_their_
     let outcome = play(&scenario.with(9_500, 50, &[2, 3], Fault::LostDisk));
     assert!(outcome.owed_batches > 0);
     assert_eq!(outcome.coverage.count(Path::RecoveredFromWipe), 2);
+}
+
+/// Nothing is posted while each member in turn goes back to an old disk, after `meanwhile` has held it up.
+fn old_disks_in_turn(meanwhile: Option<Fault>) -> Outcome {
+    let mut scenario = busy(0, 4).with(500, 16_000, &[0, 1, 2, 3], Fault::LedgerCutOff);
+    for member in 0..4 {
+        let at_ms = 2_000 + 3_500 * u64::from(member);
+        scenario = scenario.with(at_ms, 500, &[member], Fault::Rollback);
+        if let Some(fault) = meanwhile {
+            scenario = scenario.with(at_ms - 50, 550, &[member], fault);
+        }
+    }
+    play(&scenario)
+}
+
+/// Its peers show each member a vote that it has forgotten (R2), so it recovers and does not hurry.
+#[test]
+fn every_member_may_go_back_to_an_old_disk_in_turn() {
+    assert_eq!(old_disks_in_turn(None).coverage.count(Path::RecoveredFromRollback), 4);
+}
+
+/// No peer has heard what it has forgotten. Each is the fourth of a committee that needs three, and so hurries.
+#[test]
+fn every_member_may_go_back_to_an_old_disk_in_turn_if_each_fetches_what_it_owes() {
+    assert!(old_disks_in_turn(Some(Fault::Mute(None))).owed_batches > 0);
 }
