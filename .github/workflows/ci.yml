@@ -29,7 +29,7 @@ jobs:
       - uses: actions/setup-node@v4
         with:
           node-version: "20"
-      - run: apt-get update && apt-get install --yes python3-venv systemd
+      - run: apt-get update && apt-get install --yes python3-venv systemd iproute2
       - run: rustup component add clippy rustfmt
       - uses: Swatinem/rust-cache@v2
       # The checks ask Git for the list of files, and the checkout belongs to another user.

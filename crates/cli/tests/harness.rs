@@ -146,7 +146,7 @@ fn the_time_table_names_a_member_that_lagged_and_the_fault_that_hit_it() {
 fn bench_plays_real_packets_and_loses_some() {
     let probe = std::thread::spawn(|| Packets::in_new_namespace(0.0).map(drop));
     if let Err(why) = probe.join().unwrap() {
-        return eprintln!("this host plays no packets: {why}");
+        return larkspur_harness::skip_test(&format!("this host plays no packets: {why}"));
     }
     let report = bench_with("1000,partition,3\n2000,heal\n", "--topology continent --loss 0.5");
     for fate in ["delivered", "lost", "dropped"] {

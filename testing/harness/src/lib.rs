@@ -27,6 +27,15 @@ mod topology;
 pub use error::Error;
 pub use topology::Topology;
 
+/// Ends a test that this host cannot run, with a warning.
+///
+/// # Panics
+/// If `CI` is set, as a test that did not run must not pass there.
+pub fn skip_test(why: &str) {
+    assert!(std::env::var_os("CI").is_none(), "nothing was tested: {why}");
+    eprintln!("NOTHING WAS TESTED: {why}");
+}
+
 /// Starts `work` at once, on a thread where it may block.
 fn blocking<T: Send + 'static>(
     work: impl FnOnce() -> Result<T, Error> + Send + 'static,

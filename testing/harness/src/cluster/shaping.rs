@@ -92,14 +92,14 @@ mod tests {
     #[test]
     fn a_cap_is_undone_and_one_that_somebody_else_set_is_left_alone() {
         if let Err(why) = Packets::in_new_namespace(0.0) {
-            return eprintln!("this host cannot cap a link: {why}");
+            return crate::skip_test(&format!("this host cannot cap a link: {why}"));
         }
         let to_a_peer = || Shaping::towards([10, 9, 0, 2].into()).unwrap();
         run_line("ip link add near up type veth peer name far").unwrap();
         run_line("ip address add 10.9.0.1/24 dev near").unwrap();
         let (before, mut shaping) = (disciplines(), to_a_peer());
         if let Err(why) = shaping.apply(30) {
-            return eprintln!("this kernel cannot cap a link: {why}");
+            return crate::skip_test(&format!("this kernel cannot cap a link: {why}"));
         }
         let capped = disciplines();
         assert_eq!(capped.matches("rate 30Mbit").count(), 2, "{capped}");
