@@ -91,11 +91,11 @@ async def test_only_a_ledger_only_transaction_is_found_dead_without_the_callers_
 
 async def test_a_wallet_gives_the_ledgers_proof_and_a_merchant_checks_it_with_a_node(chain):
     class Unanswered(Client):
-        async def send(self, transaction, **_):
+        async def send(self, transaction, *, deadline_s=TIMEOUT_S):
             await (await super().send(transaction))
-            return asyncio.ensure_future(asyncio.sleep(0, Unknown(transaction, None)))
+            return asyncio.ensure_future(asyncio.sleep(deadline_s, Unknown(transaction, None)))
 
-    order = Order(chain.committee.network, KEY.public, "k", int(time.time()) * 1000 + 200_000, b"5")
+    order = Order(chain.committee.network, KEY.public, "k", int(time.time()) * 1000 + 20_000, b"5")
     options = Options(ethereum_url=chain.ethereum_url, deadline_s=TIMEOUT_S)
     async with Unanswered(chain.committee, options) as client:
         paid = await Wallet(client, KEY).pay(order)
