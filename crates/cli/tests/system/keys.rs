@@ -183,6 +183,7 @@ async fn all_who_have_the_first_file_catch_up_with_more_keys_than_a_signature_ca
     for arguments in ["--data whole", "--data recent --skip-history --settled-only"] {
         let (_follower, urls) = start_follower_with_urls(&stage, arguments).await;
         let follower_urls = vec![urls["url"].as_str().unwrap().to_owned()];
+        let ledger_url = Some(urls["ledger_url"].as_str().unwrap().to_owned());
         let options = Options { follower_urls, ..Options::default() };
         let client = Client::new(first.clone(), options).unwrap();
         let is_level = |it: MemberStatus| {
@@ -190,6 +191,14 @@ async fn all_who_have_the_first_file_catch_up_with_more_keys_than_a_signature_ca
                 && it.final_round.is_some_and(|it| it.signature.key_number() == 3)
         };
         until("it has caught up", async || client.source_status(0).await.is_ok_and(is_level)).await;
+
+        // By position, as one that skips history may rightly call an id that it has not seen pruned.
+        let paid = stage.till.confirm(1).await.remove(0);
+        let options = Options { ledger_url, ..Options::default() };
+        let client = Client::new(first.clone(), options).unwrap();
+        let settling = client.wait_settled(Key::Position(paid.position()));
+        let proof = within("it settles", settling).await.unwrap();
+        assert_eq!((proof.position(), proof.round.signature.key_number()), (paid.position(), 3));
     }
     stage.finish().await;
 }
