@@ -63,7 +63,14 @@ impl PartialEntries {
         leading: Vec<Transaction>,
         others: impl Iterator<Item = TxId>,
     ) -> Result<Self, Error> {
-        let ids = leading.iter().map(|tx| *tx.id()).chain(others).collect();
+        let ids = Vec::from_iter(leading.iter().map(|tx| *tx.id()).chain(others));
+        let is_forced = |&void: &u32| void < header.forced;
+        if ids.len() != header.count as usize
+            || leading.len() < header.forced as usize
+            || !voids.iter().all(is_forced)
+        {
+            return Err(Error::Mismatch("the batch's number of slots"));
+        }
         let entries = BareEntries::new(ids, voids, parts);
         let signatures = match entries.parts() {
             Some(parts) => Entries::signatures_of_parts(&leading, parts),

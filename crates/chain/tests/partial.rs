@@ -7,7 +7,7 @@ use std::{
 
 use larkspur_chain::{
     Block, Body, Bundle, ChainState, Contents, Cursor, Halt, HeldBatch, IdIndex, IndexFailure, Log,
-    PartialBatch, Payloads, Source, View, WholePart,
+    PartialBatch, PartialEntries, Payloads, Source, View, WholePart,
 };
 use larkspur_proof::{
     Batch, CertifiedHeader, Entries, Header, MemberId, Signature, Transaction, TxId,
@@ -273,4 +273,18 @@ fn a_further_body_has_exactly_the_new_bundles_under_a_key_of_its_own() {
     for key in [one.key, id.digest] {
         assert!(Contents::from_body(&Body { key, ..two.clone() }).is_err());
     }
+}
+
+#[test]
+fn a_void_slot_beyond_the_last_is_refused_in_either_version() {
+    let (fixture, parts) = (Fixture::new(4), Vec::new());
+    let empty = fixture.log().append_with(1_000, Entries::new(vec![], vec![]), |it| it.forced = 1);
+    for parts in [None, Some(&parts[..])] {
+        let mut bytes = empty.certified.to_bytes();
+        PartialBatch::write_bare((&empty.checkpoint, &[0], parts), (&[], &[]), &mut bytes);
+        assert!(PartialBatch::from_bytes(bytes).is_err());
+    }
+    let from_a_disk =
+        PartialEntries::checked(empty.header(), (vec![0], None), Vec::new(), [].into_iter());
+    assert!(from_a_disk.is_err());
 }

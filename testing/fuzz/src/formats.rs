@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use larkspur_client::{Excerpt, Senders};
+use larkspur_client::{Excerpt, Order, Senders};
 use larkspur_proof::{
     AbsenceProof, Batch, CertifiedHeader, Claim, Evidence, ForcedProof, ForcedReceipt, Inbox,
     Preconfirmation, SettlementProof, Transaction, Verifier, codec::Codec,
@@ -11,7 +11,7 @@ use larkspur_proof::{
 
 use crate::{
     Target,
-    sample::{SAMPLE, committee},
+    sample::{SAMPLE, START_MS, committee},
 };
 
 /// Decodes `input`, and asserts that no other bytes give the same value.
@@ -175,4 +175,13 @@ pub const EVIDENCE: Target = Target {
         assert_eq!(culprits, [1, 2], "only they signed both sides of the fork");
         true
     },
+};
+
+pub const ORDER: Target = Target {
+    name: "order",
+    seeds: || {
+        let (network, sender) = (committee().network(), SAMPLE.fixture.sender.public());
+        vec![Order::new(network, sender, "invoice 7", START_MS, "pay 5 to Bo").to_bytes()]
+    },
+    run: |input| canonical::<Order>(input).map(|it| it.attempt_id(it.tries - 1)).is_some(),
 };

@@ -10,7 +10,10 @@ mod files;
 mod formats;
 mod hostile_caller;
 mod ledger_state;
+mod parts;
+mod restart;
 mod sample;
+mod schemes;
 mod servers;
 mod texts;
 
@@ -41,6 +44,19 @@ pub const TARGETS: &[Target] = &[
     formats::SETTLEMENT_PROOF,
     formats::ABSENCE_PROOF,
     formats::EVIDENCE,
+    formats::ORDER,
+    parts::PARTIAL_BATCH,
+    parts::WHOLE_PART,
+    parts::MANIFEST,
+    schemes::ML_DSA_HEADER,
+    schemes::LONG_ROUND,
+    restart::SURVIVORS,
+    restart::RESTART_PLAN,
+    restart::APPROVAL,
+    restart::NOTICE,
+    restart::SEAL,
+    restart::SHARES,
+    restart::PRESENTATION,
     epochs::CLOSING_PROOFS,
     epochs::SUCCESSOR,
     epochs::PLAN,

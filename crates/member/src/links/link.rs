@@ -97,14 +97,21 @@ impl Link {
     /// Tells the replica of frames that never reached it. The next link waits for this, so a peer
     /// has at most one frame of each channel being decoded.
     pub async fn account_for(&self, Unfinished { bytes, decoding, mut is_garbled }: Unfinished) {
-        if let Some(decoding) = decoding {
-            is_garbled |= decoding.await.is_err();
+        if let Some(decoding) = decoding
+            && let Err(error) = decoding.await
+        {
+            self.warn_of_malformed(&error);
+            is_garbled = true;
         }
         if is_garbled {
             _ = self.inputs.send(Event::Garbled(self.peer).into()).await;
         } else if bytes > 0 {
             _ = self.inputs.send(Event::Discarded(self.peer, bytes).into()).await;
         }
+    }
+
+    pub fn warn_of_malformed(&self, error: &larkspur_proof::Error) {
+        tracing::warn!(peer = %self.peer, %error, "a peer's message cannot be decoded");
     }
 
     pub async fn run_channel(

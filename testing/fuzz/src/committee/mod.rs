@@ -2,6 +2,7 @@
 //! disk.
 
 pub mod keys;
+mod samples;
 mod world;
 
 use std::{collections::BTreeMap, sync::Arc};
@@ -99,12 +100,12 @@ fn played(steps: &[Step]) -> World {
     world
 }
 
-/// The last message of each kind in the scenarios.
+/// The last message of each kind in the scenarios, and samples of the other kinds.
 pub fn messages() -> Vec<Vec<u8>> {
     let sent = scenarios().into_iter().flat_map(|scenario| played(&scenario).sent);
     let by_tag: BTreeMap<_, _> =
         sent.map(|message| message.to_bytes()).map(|bytes| (bytes[0], bytes)).collect();
-    by_tag.into_values().collect()
+    by_tag.into_values().chain(samples::rare_messages().iter().map(Codec::to_bytes)).collect()
 }
 
 pub const MESSAGE: Target =
