@@ -1,7 +1,7 @@
 //! Which missing bundles are still on their way, who holds the others, and what becomes of those that are
 //! fetched (L7).
 
-use std::{iter, sync::Arc};
+use std::{mem, sync::Arc};
 
 use larkspur_chain::{BlockId, Bundle, BundleRef, ChainState, Cursor, Manifest};
 use larkspur_proof::MemberSet;
@@ -22,9 +22,14 @@ impl Mempool {
         for (id, &cursor) in cx.committee.ids().zip(&parent.cursors) {
             let (lane, takes_manifests) = (&self.pool[id], cx.takes_manifests_of(id));
             let will_do = |it: &Received| takes_manifests || it.whole().is_some();
-            let run = iter::successors(lane.availability.next(cursor), |name| {
-                lane.availability.next(name.cursor.next()).filter(|next| next.cursor > name.cursor)
+            // A leader passes over a later incarnation that is held back (L12).
+            let mut is_open = true;
+            let firsts = lane.availability.next_tallies(cursor).take_while(|(_, tally)| {
+                let is_held_back = tally.was_stockpiled(stockpiling_ms(cx))
+                    && !tally.may_be_due(cx.committee.max_faulty());
+                mem::replace(&mut is_open, is_held_back)
             });
+            let run = firsts.flat_map(|(first, _)| lane.availability.run_from(first));
             let names = run.filter(|name| !lane.get(name).is_some_and(will_do));
             let unheld = lane.availability.unheld().iter().filter(|name| name.cursor >= cursor);
             let names = names.map(|&it| (it, takes_manifests)).chain(unheld.map(|&it| (it, false)));
@@ -151,6 +156,17 @@ mod tests {
         assert_eq!(lacking(member), [(*first.name(), false), (*second.name(), false)]);
         member.mempool.on_fetched(&member.cx, &first);
         assert_eq!(lacking(member), [(*second.name(), false)]);
+    }
+
+    #[test]
+    fn a_later_incarnation_that_is_held_back_does_not_keep_an_earlier_from_being_fetched() {
+        let member = &mut Member::leader_of(1);
+        let [due, stockpiled] = [1, 2].map(|incarnation| bundle(2, incarnation, 0));
+        acknowledge(member, 3, &[&stockpiled]);
+        member.cx.clock.now_ms += stockpiling_ms(&member.cx) + 1;
+        acknowledge(member, 5, &[&due, &stockpiled]);
+        let lacking = member.mempool.lacking(&member.cx, member.safety.committed_state());
+        assert_eq!(lacking, [(*stockpiled.name(), false), (*due.name(), false)]);
     }
 
     #[test]

@@ -118,12 +118,17 @@ impl Selector {
             let before = bundles.len();
             for index in (0..size).map(|step| (self.cut_off + step) % size) {
                 let mut turn = Load::default();
-                for name in lanes[index].run(cursors[index], now_ms).take(turn_bundles) {
-                    let at_risk_bytes = lanes[index].availability.at_risk_bytes(name);
+                let (lane, from) = (&lanes[index], cursors[index]);
+                // Committing it passes whichever another member finds due. One that is held back may
+                // never be reported, so it must not hide an earlier incarnation.
+                let latest =
+                    lane.availability.continuations(from).find(|it| budgets.allow(lane, it));
+                for name in lane.run(from, latest, now_ms).take(turn_bundles) {
+                    let at_risk_bytes = lane.availability.at_risk_bytes(name);
                     turn += name.load;
                     if !turn.fits(turn_limit)
                         || at_risk_bytes > advances[index]
-                        || !budgets.allow(&lanes[index], name)
+                        || !budgets.allow(lane, name)
                     {
                         break;
                     }
@@ -133,7 +138,7 @@ impl Selector {
                         return Selection { bundles, is_full: true };
                     }
                     advances[index] -= at_risk_bytes;
-                    budgets.take(&lanes[index], name);
+                    budgets.take(lane, name);
                     cursors[index] = name.cursor.next();
                     bundles.push(*name);
                 }
@@ -148,21 +153,25 @@ impl Selector {
 }
 
 impl PooledLane {
-    /// The bundles with which a leader may continue the lane from `from`.
-    fn run(&self, from: Cursor, now_ms: u64) -> impl Iterator<Item = &BundleRef> {
-        let next = move |cursor: Cursor| {
-            let optimistic = || {
-                let held = self.acknowledged.names(cursor..).next().filter(|_| !self.is_quiet);
-                let is_new =
-                    |name: &&_| self.arrived_ms(name) >= Some(now_ms.saturating_sub(OPTIMISTIC_MS));
-                held.filter(|name| cursor.admits(name.cursor) && self.barred_until_ms <= now_ms)
-                    .filter(is_new)
-                    .filter(|name| self.can_be_served(name))
-            };
-            self.availability.next(cursor).or_else(optimistic)
+    /// The bundles with which a leader may continue the lane from `from`. They begin with the available
+    /// one `first`, if there is one.
+    fn run<'a>(
+        &'a self,
+        from: Cursor,
+        first: Option<&'a BundleRef>,
+        now_ms: u64,
+    ) -> impl Iterator<Item = &'a BundleRef> {
+        let optimistic = move |cursor: Cursor| {
+            let held = self.acknowledged.names(cursor..).next().filter(|_| !self.is_quiet);
+            let is_new =
+                |name: &&_| self.arrived_ms(name) >= Some(now_ms.saturating_sub(OPTIMISTIC_MS));
+            held.filter(|name| cursor.admits(name.cursor) && self.barred_until_ms <= now_ms)
+                .filter(is_new)
+                .filter(|name| self.can_be_served(name))
         };
-        iter::successors(next(from), move |name| {
-            next(name.cursor.next()).filter(|_| name.cursor.next() > name.cursor)
+        iter::successors(first.or_else(|| optimistic(from)), move |name| {
+            let cursor = Some(name.cursor.next()).filter(|&next| next > name.cursor)?;
+            self.availability.available_at(cursor).or_else(|| optimistic(cursor))
         })
     }
 

@@ -117,8 +117,7 @@ impl Budgets {
         let Some(tally) = self.tally_if_scarce(lane, name) else { return true };
         let Budget { grown_bytes, uncommitted, scarce_bytes } = self.lanes[name.lane.index()];
         if tally.was_stockpiled(self.span_ms) {
-            // Only then can it be due at another member (L5).
-            return tally.reported.len() > self.max_faulty && !uncommitted.is_a_turn();
+            return tally.may_be_due(self.max_faulty) && !uncommitted.is_a_turn();
         }
         let grown_bytes = if lane.held(name).is_some() { grown_bytes } else { 0 };
         scarce_bytes < grown_bytes.max(Load::BUNDLE_LIMIT.bytes)

@@ -108,3 +108,20 @@ fn a_stockpiled_bundle_is_proposed_once_it_may_be_due_or_every_punctual_member_h
     scene.say(22, Word::Acknowledgement, names[1]);
     assert_eq!(scene.proposed(0), names[..2]);
 }
+
+/// Only this leader has seen a quorum for the later incarnations, so they never get f+1 reports.
+#[test]
+fn later_incarnations_that_are_held_back_hide_no_bundle_that_is_due() {
+    let mut scene = Scene::new();
+    scene.punctual = MemberSet((1 << 22) - 1);
+    let hidden = [2, 3].map(|incarnation| scene.arrive(LANE, (incarnation, 0), 0));
+    for name in hidden {
+        scene.say(11, Word::Acknowledgement, name);
+        scene.say_at(SPAN_MS + 1, 21, Word::Acknowledgement, name);
+    }
+    let due = [0, 1].map(|sequence| scene.arrive(LANE, (1, sequence), 0));
+    due.iter().for_each(|&name| scene.say(22, Word::Acknowledgement, name));
+    assert_eq!(scene.proposed(0), due);
+    scene.say(11, Word::Report, hidden[0]);
+    assert_eq!(scene.proposed(0), hidden[..1]);
+}
