@@ -1,6 +1,6 @@
 //! Handing closing proofs to a node that cannot ask for them, as all the members that it knows have
-//! left (N12). Retired keys can forge a closing proof, so each must be shown to be settled, or on
-//! Ethereum to close an epoch whose keys the contract has not retired.
+//! left (N12). Retired keys can forge a closing proof, so each must be shown to be settled by
+//! the ledger's present key, or on Ethereum to close an epoch whose keys the contract has not retired.
 
 use std::{sync::Arc, time::Duration};
 
@@ -188,7 +188,7 @@ fn verify(
     if !settlement.as_ref().map_or(may_be_open, settles) {
         return Err(Error::Mismatch("the settled headers"));
     }
-    match settlement.as_ref().map(|it| it.round.verify(known.newest())) {
+    match settlement.as_ref().map(|it| it.round.signed_by(known.newest()).require_present()) {
         None | Some(Ok(()) | Err(Error::NeedsChain)) => {}
         Some(Err(error)) => return Err(error),
     }

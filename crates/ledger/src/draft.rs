@@ -1,8 +1,8 @@
 //! What members sync in the place of a round or a receipt that may not leave the ledger yet (G22h).
 
 use larkspur_proof::{
-    Committee, Date, Digest, Domain, Error, FinalRound, LedgerSignature, LedgerSigner, NetworkId,
-    Position, Round, RoundHeader, codec::Codec, codec_of_fields,
+    Committee, Digest, Domain, FinalRound, LedgerSignature, LedgerSigner, NetworkId, Position,
+    Round, RoundHeader, SignedBy, codec::Codec, codec_of_fields,
 };
 
 const DOMAIN: Domain = Domain::new("larkspur/ledger-draft/v1");
@@ -29,9 +29,9 @@ impl StartNumber {
         Self { signature: key.sign_as_ledger(START_DOMAIN, &unsigned.message(network)), ..unsigned }
     }
 
-    pub(crate) fn verify(&self, committee: &Committee) -> Result<(), Error> {
+    pub(crate) fn signed_by(&self, committee: &Committee) -> SignedBy {
         let message = self.message(committee.network());
-        self.signature.verify(committee, (START_DOMAIN, &message), Date::NOW, "start number")
+        self.signature.signed_by(committee, (START_DOMAIN, &message), "start number")
     }
 
     /// The higher of the two, and at a tie `told`. But the same one with another signature by the same
@@ -83,10 +83,8 @@ impl Draft {
         Self { signature: ledger.sign_as_ledger(DOMAIN, &unsigned.message(network)), ..unsigned }
     }
 
-    pub(crate) fn verify(&self, committee: &Committee) -> Result<(), Error> {
-        let (message, date) =
-            (self.message(committee.network()), Date::of_round(self.last_round()));
-        self.signature.verify(committee, (DOMAIN, &message), date, "draft")
+    pub(crate) fn signed_by(&self, committee: &Committee) -> SignedBy {
+        self.signature.signed_by(committee, (DOMAIN, &self.message(committee.network())), "draft")
     }
 
     fn message(&self, network: NetworkId) -> Vec<u8> {

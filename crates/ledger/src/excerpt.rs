@@ -4,8 +4,8 @@
 use bytes::Bytes;
 use larkspur_api::v1;
 use larkspur_proof::{
-    Committee, Date, Digest, Domain, Error, FinalRound, LedgerSignature, LedgerSigner, NetworkId,
-    Position, Round, Transaction,
+    Committee, Digest, Domain, Error, FinalRound, LedgerSignature, LedgerSigner, NetworkId,
+    Position, Round, SignedBy, Transaction,
     codec::{Codec, length},
     codec_of_fields,
 };
@@ -49,11 +49,10 @@ impl SignedSlots {
         }
     }
 
-    fn verify(&self, committee: &Committee) -> Result<(), Error> {
+    fn signed_by(&self, committee: &Committee) -> SignedBy {
         let message =
             Self::message(committee.network(), self.first, self.before, &self.transactions);
-        let date = Date::of_round(self.first.round);
-        self.signature.verify(committee, (SLOTS_DOMAIN, &message), date, "slots")
+        self.signature.signed_by(committee, (SLOTS_DOMAIN, &message), "slots")
     }
 
     fn message(
@@ -117,23 +116,31 @@ impl Excerpt {
         }
     }
 
-    /// Decodes it, and checks every signature. It leaves out what is too late for a retired key (H7).
-    pub(crate) fn verified(excerpt: v1::Excerpt, committee: &Committee) -> Result<Self, Error> {
+    /// Decodes it, and checks every signature. It leaves out what a retired key has signed (H7), but for
+    /// the rounds that the caller `can_confirm` by a hash.
+    pub(crate) fn verified(
+        excerpt: v1::Excerpt,
+        committee: &Committee,
+        can_confirm: impl Fn(Round) -> bool,
+    ) -> Result<Self, Error> {
+        let keeps_round = |it: &FinalRound| {
+            Ok(it.signed_by(committee).is_present()? || can_confirm(it.header.round))
+        };
         Ok(Self {
-            rounds: all_verified(excerpt.final_rounds, |it: &FinalRound| it.verify(committee))?,
-            slots: all_verified(excerpt.signed_slots, |it: &SignedSlots| it.verify(committee))?,
+            rounds: kept(excerpt.final_rounds, keeps_round)?,
+            slots: kept(excerpt.signed_slots, |it: &SignedSlots| {
+                it.signed_by(committee).is_present()
+            })?,
         })
     }
 }
 
-fn all_verified<T: Codec>(
+fn kept<T: Codec>(
     encoded: Vec<Bytes>,
-    verify: impl Fn(&T) -> Result<(), Error>,
+    keeps: impl Fn(&T) -> Result<bool, Error>,
 ) -> Result<Vec<T>, Error> {
-    let all = encoded
-        .into_iter()
-        .map(|bytes| T::from_bytes(bytes).and_then(|it| verify(&it).map(|()| it)));
-    all.filter(|it| !matches!(it, Err(Error::RetiredKey))).collect()
+    let decode = |bytes| T::from_bytes(bytes).and_then(|it| Ok(keeps(&it)?.then_some(it)));
+    encoded.into_iter().map(decode).filter_map(Result::transpose).collect()
 }
 
 /// Where an [`Excerpt`] should start.

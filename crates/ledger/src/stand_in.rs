@@ -90,7 +90,8 @@ pub(crate) struct Witnessed {
     pub(crate) excerpt: Excerpt,
 }
 
-/// A handle on the stand-in ledger. Every round that it returns has been verified.
+/// A handle on the stand-in ledger. All that it returns is signed by the present key, under which the
+/// true ledger serves all of history (H6).
 #[derive(Clone)]
 pub struct StandIn {
     seats: Arc<Mutex<Seats>>,
@@ -212,8 +213,17 @@ impl StandIn {
 
     /// The ledger's status.
     pub async fn status(&self) -> Result<Status, Refusal> {
-        let request = self.request(v1::LedgerStatusRequest {});
-        self.verify_status(answer(self.client.clone().status(request)).await?)
+        let unverified = self.unverified_status().await?;
+        let has_round = !unverified.final_round.is_empty();
+        let status = self.verify_status(unverified)?;
+        if has_round && status.final_round.is_none() {
+            return Err(larkspur_proof::Error::RetiredKey.into());
+        }
+        Ok(status)
+    }
+
+    async fn unverified_status(&self) -> Result<v1::LedgerStatus, Refusal> {
+        answer(self.client.clone().status(self.request(v1::LedgerStatusRequest {}))).await
     }
 
     /// The status as far as a poster needs it, also of a ledger that is catching up (G22f). That keeps
@@ -230,10 +240,10 @@ impl StandIn {
             }
         };
         let status = tokio::select! {
-            status = self.status() => status,
-            status = by_empty_post => self.verify_status(status),
+            status = self.unverified_status() => status,
+            status = by_empty_post => Ok(status),
         };
-        match status {
+        match status.and_then(|it| self.verify_status(it)) {
             Err(Refusal { code: Code::CatchingUp, .. }) => Ok(self.post(Vec::new()).await?.status),
             status => status,
         }
@@ -281,19 +291,19 @@ impl StandIn {
         off_thread(move || {
             let newest = newest.unwrap_or_default();
             let start_number = optional::<StartNumber>(newest.start_number.clone())?;
-            start_number.iter().try_for_each(|number| number.verify(&committee))?;
+            start_number.iter().try_for_each(|it| it.signed_by(&committee).require_present())?;
             let (newest, posted) =
                 (Seen::decode(newest)?, optional::<CertifiedHeader>(posted_header)?);
             let posted = posted.map(|new| {
                 let is_omitted = new.certificate.signers.is_empty();
                 last_posted.filter(|last| is_omitted && last.header == new.header).unwrap_or(new)
             });
-            newest.verify(&committee)?;
+            newest.require_present_key(&committee)?;
             let claim = Disowning { shown: &seen, shown_draft: &shown_draft, newest: &newest };
             let disowned = optional(disowning)?.is_some_and(|it| claim.is_signed(&committee, &it));
-            let excerpt = Excerpt::verified(excerpt.unwrap_or_default(), &committee)?;
+            let excerpt = Excerpt::verified(excerpt.unwrap_or_default(), &committee, |_| false)?;
             let draft = optional::<Draft>(draft)?;
-            draft.iter().try_for_each(|draft| draft.verify(&committee))?;
+            draft.iter().try_for_each(|it| it.signed_by(&committee).require_present())?;
             let clock_ms = Some(clock_ms).filter(|&ms| ms > 0);
             Ok(Ok(Witnessed { clock_ms, newest, draft, start_number, disowned, posted, excerpt }))
         })
@@ -392,7 +402,7 @@ impl StandIn {
         };
         let bytes = call.message().await?.ok_or(Code::Unreachable)?.inbox;
         let inbox = off_thread(|| Ok(Inbox::from_bytes(bytes)?)).await?;
-        inbox.round.verify(&self.verifier())?;
+        inbox.round.signed_by(&self.verifier()).require_present()?;
         if inbox.round.header.round != round {
             return Err(Refusal::new(Code::BadData, "the ledger sent another round"));
         }
@@ -402,9 +412,13 @@ impl StandIn {
         Ok(inbox)
     }
 
+    /// It leaves out a retired key's round. Posting must go on, as that is how a ledger which still runs
+    /// with that key learns of its retirement (H7).
     pub(crate) fn verify_status(&self, status: v1::LedgerStatus) -> Result<Status, Refusal> {
-        let final_round = optional::<FinalRound>(status.final_round)?;
-        final_round.iter().try_for_each(|round| round.verify(&self.verifier()))?;
+        let final_round = match optional::<FinalRound>(status.final_round)? {
+            Some(round) if round.signed_by(&self.verifier()).is_present()? => Some(round),
+            _ => None,
+        };
         let round_length = Duration::from_millis(status.round_ms);
         let from = Height(status.damaged_from);
         let damaged = from..from.plus(u64::from(status.damaged_count).min(MAX_POST_BATCHES as u64));

@@ -236,6 +236,8 @@ pub struct Committee {
     last_successor: LastSuccessor,
     /// Oldest first. Only a committee that was learnt from closing proofs has any.
     retired_ledger_keys: Vec<RetiredKey>,
+    /// Verified successors of the ledger's key, oldest first. Only the ledger itself knows any.
+    later_ledger_keys: Vec<Succession>,
 }
 
 impl Committee {
@@ -339,6 +341,14 @@ impl Committee {
     pub(crate) fn after(mut self, old: &Self, closing: &Header) -> Self {
         let retired = RetiredKey::by(closing, old, &self);
         self.retired_ledger_keys = old.retired_ledger_keys.iter().cloned().chain(retired).collect();
+        self.with_ledger_keys(&old.later_ledger_keys)
+    }
+
+    /// Takes those of some verified successions that come after its key, unless they pass a rival of that.
+    pub(crate) fn with_ledger_keys(mut self, verified: &[Succession]) -> Self {
+        let named = self.ledger_key().ok().filter(|&it| Succession::claim_descent(verified, it));
+        let is_later = |it: &&Succession| named.is_some_and(|(number, _)| it.number > number);
+        self.later_ledger_keys = verified.iter().filter(is_later).cloned().collect();
         self
     }
 
@@ -408,13 +418,14 @@ impl Committee {
             })
         };
         let keys = members.iter().map(prove).collect::<Result<_, _>>()?;
-        let (last_successor, retired_ledger_keys) = Default::default();
+        let (last_successor, retired_ledger_keys, later_ledger_keys) = Default::default();
         Ok(Self {
             keys,
             fingerprint: file.fingerprint(),
             file,
             last_successor,
             retired_ledger_keys,
+            later_ledger_keys,
         })
     }
 
@@ -532,6 +543,10 @@ impl Committee {
 
     pub(crate) fn retired_ledger_keys(&self) -> &[RetiredKey] {
         &self.retired_ledger_keys
+    }
+
+    pub(crate) fn later_ledger_keys(&self) -> &[Succession] {
+        &self.later_ledger_keys
     }
 
     pub(crate) fn check_network(&self, found: NetworkId) -> Result<(), Error> {

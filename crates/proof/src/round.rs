@@ -6,7 +6,7 @@ use bytes::Bytes;
 
 use crate::{
     Committee, Committees, Date, Digest, Domain, Entries, Error, Header, Height, LedgerSignature,
-    LedgerSigner, NetworkId, Position, Round, Signature, Transaction, TxId,
+    LedgerSigner, NetworkId, Position, Round, Signature, SignedBy, Transaction, TxId,
     codec::{self, Codec},
     codec_of_fields,
     merkle::{self, Path},
@@ -139,6 +139,15 @@ impl FinalRound {
         self.verify_as_of(committee, self.header.date())
     }
 
+    /// Which key has signed it. A node acts on this, as [`Self::verify`] also takes what a retired key has
+    /// dated early enough.
+    pub fn signed_by(&self, committee: &Committee) -> SignedBy {
+        if let Err(error) = committee.check_network(self.header.network) {
+            return SignedBy::Unchecked(error);
+        }
+        self.signature.signed_by(committee, (ROUND_DOMAIN, &self.header.digest().0), "round")
+    }
+
     /// `date` also covers whatever the round is to prove.
     fn verify_as_of(&self, committee: &Committee, date: Date) -> Result<(), Error> {
         committee.check_network(self.header.network)?;
@@ -216,6 +225,12 @@ impl ForcedReceipt {
         let date = Date::of_round(Round(self.position.round.0.saturating_sub(1))).with_id(&self.id);
         self.signature.verify(committee, (RECEIPT_DOMAIN, &message), date, "receipt")?;
         Ok(self.position)
+    }
+
+    /// Which key has signed it, as for [a round](FinalRound::signed_by).
+    pub fn signed_by(&self, committee: &Committee) -> SignedBy {
+        let message = Self::message(committee.network(), &self.id, self.position);
+        self.signature.signed_by(committee, (RECEIPT_DOMAIN, &message), "receipt")
     }
 
     fn message(network: NetworkId, id: &TxId, position: Position) -> Vec<u8> {

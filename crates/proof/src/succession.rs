@@ -78,6 +78,12 @@ impl Succession {
         successions.last().map_or(0, |last| last.number)
     }
 
+    /// Whether `successions` lead to or past this key, and not through a rival of it. Nothing is verified.
+    pub(crate) fn claim_descent(successions: &[Self], (number, key): (u32, &LedgerKey)) -> bool {
+        let is_rival = |it: &Self| it.number == number && it.key != *key;
+        Self::last_number(successions) >= number && !successions.iter().any(is_rival)
+    }
+
     /// Verifies those of `successions` that come after a trusted key, and returns the last key (H2).
     pub(crate) fn follow<'a>(
         network: NetworkId,
@@ -142,12 +148,12 @@ impl LedgerSignature {
     }
 
     /// Whether it claims to be by this key or one of its successors, and not by a rival (H3).
-    fn claims_descent(&self, (number, key): (u32, &LedgerKey)) -> bool {
-        let is_rival = |it: &Succession| it.number == number && it.key != *key;
-        self.key_number() >= number && !self.successions().iter().any(is_rival)
+    fn claims_descent(&self, key: (u32, &LedgerKey)) -> bool {
+        Succession::claim_descent(self.successions(), key)
     }
 
-    /// Whether it claims to be by a key that `committee` has retired, or by a rival of its key.
+    /// Whether a signature that has been verified is by a key that `committee` has retired, or by a rival
+    /// of its key.
     pub fn is_by_retired_key(&self, committee: &Committee) -> bool {
         committee.ledger_key().is_ok_and(|current| !self.claims_descent(current))
     }
@@ -165,38 +171,96 @@ impl LedgerSignature {
         matches!(self, Self::Long { .. })
     }
 
-    /// Checks that the ledger of `committee` has signed `message` (H3). A key that has been retired
-    /// counts only if `date` is no later than its retirement (H5). `what` names the message in errors.
-    pub fn verify(
+    /// Which key of the ledger of `committee` has signed `message` (H3). `what` names the message in errors.
+    pub fn signed_by(
         &self,
         committee: &Committee,
-        (domain, message): (Domain, &[u8]),
+        message: (Domain, &[u8]),
+        what: &'static str,
+    ) -> SignedBy {
+        match self.check(committee, message, what) {
+            Ok(None) => SignedBy::PresentKey,
+            Ok(Some(_)) => SignedBy::RetiredKey,
+            Err(error) => SignedBy::Unchecked(error),
+        }
+    }
+
+    /// Checks a statement as history. A key that has been retired counts if `date` is no later than its
+    /// retirement (H5).
+    pub(crate) fn verify(
+        &self,
+        committee: &Committee,
+        message: (Domain, &[u8]),
         date: Date,
         what: &'static str,
     ) -> Result<(), Error> {
+        let is_late = self.check(committee, message, what)?.is_some_and(|last| date.is_after(last));
+        if is_late { Err(Error::RetiredKey) } else { Ok(()) }
+    }
+
+    /// Rule H3. For a retired key it returns the last date that this may sign.
+    fn check(
+        &self,
+        committee: &Committee,
+        message: (Domain, &[u8]),
+        what: &'static str,
+    ) -> Result<Option<Date>, Error> {
         let current = committee.ledger_key()?;
         let (trusted, last_date) = if self.claims_descent(current) {
-            (current, None)
+            let mut later = committee.later_ledger_keys().iter().map(|it| (it.number, &it.key));
+            (later.rfind(|&it| self.claims_descent(it)).unwrap_or(current), None)
         } else {
             let mut all = committee.retired_ledger_keys().iter();
             let retired = all.rfind(|it| self.claims_descent((it.number, &it.key)));
             retired.map(|it| ((it.number, &it.key), Some(it.last))).ok_or(Error::RetiredKey)?
         };
-        let key = Succession::follow(committee.network(), trusted, self.successions())?;
+        self.check_from(committee.network(), trusted, message, what).map(|()| last_date)
+    }
+
+    fn check_from(
+        &self,
+        network: NetworkId,
+        trusted: (u32, &LedgerKey),
+        (domain, message): (Domain, &[u8]),
+        what: &'static str,
+    ) -> Result<(), Error> {
+        let key = Succession::follow(network, trusted, self.successions())?;
         let holds = match self {
             Self::Short(signature) => key.verify(domain, message, &signature.0),
             Self::Long { successions, signature } => {
                 key.verify(STATEMENT_DOMAIN, &statement(successions, domain, message), signature)
             }
         };
-        if !holds {
-            return Err(Error::BadSignature(what));
+        if holds { Ok(()) } else { Err(Error::BadSignature(what)) }
+    }
+}
+
+/// How far a signature of the ledger may be believed (H16). Whatever acts on one decides by this.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[must_use]
+pub enum SignedBy {
+    /// The key that the committee names, or a successor of that. It is the ledger's word.
+    PresentKey,
+    /// A key that may have leaked, and can then sign anything under any date. So the statement is at most
+    /// history, which something else must confirm.
+    RetiredKey,
+    /// No key that the committee knows. Anyone may have made it.
+    Unchecked(Error),
+}
+
+impl SignedBy {
+    /// Whether it is the present key's, and not a retired one's. It fails if it is neither.
+    pub fn is_present(self) -> Result<bool, Error> {
+        match self {
+            Self::PresentKey => Ok(true),
+            Self::RetiredKey => Ok(false),
+            Self::Unchecked(error) => Err(error),
         }
-        if last_date.is_some_and(|last| date.is_after(last)) {
-            Err(Error::RetiredKey)
-        } else {
-            Ok(())
-        }
+    }
+
+    /// Fails unless it is the present key's.
+    pub fn require_present(self) -> Result<(), Error> {
+        self.is_present()?.then_some(()).ok_or(Error::RetiredKey)
     }
 }
 
@@ -240,7 +304,7 @@ impl Codec for LedgerSignature {
 
 /// The latest round, height, time and expiry that a statement of the ledger speaks of.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Date {
+pub(crate) struct Date {
     pub(crate) round: Round,
     pub(crate) height: Height,
     pub(crate) time_ms: u64,
@@ -248,16 +312,8 @@ pub struct Date {
 }
 
 impl Date {
-    /// Of what is too recent for any retired key.
-    pub const NOW: Self = Self {
-        round: Round(u64::MAX),
-        height: Height(u64::MAX),
-        time_ms: u64::MAX,
-        expiry_ms: u64::MAX,
-    };
-
     /// Of what names only a round.
-    pub fn of_round(round: Round) -> Self {
+    pub(crate) fn of_round(round: Round) -> Self {
         Self { round, ..Self::default() }
     }
 
@@ -395,10 +451,31 @@ impl LedgerSecret {
         committee.ledger_key().and_then(follow).is_ok_and(|last| *last == self.public())
     }
 
+    /// Whether `committee` has retired it, or names a rival. This signs nothing.
+    pub fn is_retired_by(&self, committee: &Committee) -> bool {
+        committee.ledger_key().is_ok_and(|it| !Succession::claim_descent(&self.successions, it))
+    }
+
+    /// Whether its signatures carry every succession after the key that `committee` names.
+    pub fn is_within_reach_of(&self, committee: &Committee) -> bool {
+        let named = committee.file().ledger_key_number();
+        self.carried().first().is_none_or(|first| first.number <= named.saturating_add(1))
+    }
+
     /// Checks that a verifier which pins `committee` accepts its signatures.
     pub fn check_accepted_by(&self, committee: &Committee) -> Result<(), Error> {
-        let signature = self.sign_as_ledger(STATEMENT_DOMAIN, &[]);
-        signature.verify(committee, (STATEMENT_DOMAIN, &[]), Date::NOW, "ledger")
+        if self.is_retired_by(committee) {
+            return Err(Error::RetiredKey);
+        }
+        let (signature, named) =
+            (self.sign_as_ledger(STATEMENT_DOMAIN, &[]), committee.ledger_key()?);
+        signature.check_from(committee.network(), named, (STATEMENT_DOMAIN, &[]), "ledger")
+    }
+
+    /// `committee` as the holder of this key knows it: it and its successors verify what any key up to this
+    /// one has signed, however few successions that carries. `None` unless this key descends from its key.
+    pub fn extend(&self, committee: &Committee) -> Option<Committee> {
+        self.descends_from(committee).then(|| committee.clone().with_ledger_keys(&self.successions))
     }
 
     /// A hash of `message` that nobody can work out without the secret.

@@ -232,7 +232,9 @@ impl Rounds {
     }
 
     pub(super) fn record(&self, round: Round) -> Result<RoundRecord, DiskError> {
-        Ok(RoundRecord::from_bytes(self.rounds.read((round.0 - 1) * ROUND_BYTES)?)?)
+        let offset = round.0.checked_sub(1).and_then(|before| before.checked_mul(ROUND_BYTES));
+        let offset = offset.ok_or(larkspur_proof::Error::Malformed("no round has this number"))?;
+        Ok(RoundRecord::from_bytes(self.rounds.read(offset)?)?)
     }
 
     /// The forced transactions between two offsets.

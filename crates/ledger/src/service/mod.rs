@@ -12,6 +12,7 @@ mod inbox_shares;
 mod inclusion;
 mod json;
 mod member_clocks;
+mod own_key;
 mod posting;
 mod progress;
 mod pruning;
@@ -27,7 +28,7 @@ mod writer;
 
 use std::{
     path::PathBuf,
-    sync::{Arc, Mutex},
+    sync::{Arc, Mutex, OnceLock},
     time::Duration,
 };
 
@@ -147,9 +148,7 @@ impl Service {
     /// Opens the directories, and restores either from the other. It blocks.
     pub fn open(config: Config) -> Result<Self, ServiceError> {
         let service = Self::open_from(config, Origin::LastRun)?;
-        let (key, committee) = (&service.ledger.key, service.ledger.committee());
-        key.check_accepted_by(&committee)
-            .map_err(|why| ServiceError::KeyNotAccepted(committee.epoch(), why))?;
+        service.ledger.check_key_at_start()?;
         Ok(service)
     }
 
@@ -164,13 +163,13 @@ impl Service {
             min_free_disk_bytes,
             tls,
         } = config;
-        if !key.descends_from(&committee) {
-            return Err(ServiceError::WrongKey);
-        }
+        // An old copy may be more keys behind than a witness's signature carries (H7).
+        let committee = Arc::new(key.extend(&committee).ok_or(ServiceError::WrongKey)?);
         if !(1..=86_400_000).contains(&round_length.as_millis()) {
             return Err(ServiceError::RoundLength);
         }
         let (disk, state) = Disk::open(&dirs, &committee, origin)?;
+        own_key::require_not_retired(&key, state.committees().newest())?;
         let (batches, rounds) = (disk.batches.reader().clone(), disk.rounds().clone());
         rounds.sign_with(key.clone());
         let committee = state.committees().newest().clone();
@@ -254,7 +253,8 @@ impl Service {
         self.options.limits.connections + reserved
     }
 
-    /// Serves and closes rounds until `stop` resolves, a write fails, or the directory proves out of date.
+    /// Serves and closes rounds until `stop` resolves, a write fails, the directory proves out of date, or
+    /// the committee does not accept the key.
     pub async fn serve(
         self,
         api: TcpListener,
@@ -272,9 +272,14 @@ impl Service {
             run_note,
         } = self;
         let writer = spawn_blocking(move || writer.run(commands));
+        let refusal = OnceLock::new();
         let stopped = async {
             tokio::select! {
                 () = stop => drop(ledger.commands.send(Command::Stop).await),
+                error = ledger.until_key_is_refused() => {
+                    _ = refusal.set(error);
+                    _ = ledger.commands.send(Command::Stop).await;
+                }
                 _ = join(ledger.report_witnesses(), ledger.close_rounds(on_schedule_ms)) => {}
                 _ = ledger.release_without_quorum() => {}
                 () = ledger.watch_catch_up() => {}
@@ -298,7 +303,8 @@ impl Service {
             server::serve_admin(listener, router, stopped).await;
         };
         tokio::join!(api, admin);
-        Ok(writer.await??)
+        writer.await??;
+        refusal.into_inner().map_or(Ok(()), Err)
     }
 }
 

@@ -12,7 +12,7 @@ use axum::{
 };
 use base64::{Engine, prelude::BASE64_STANDARD};
 use larkspur_api::{Code, Refusal, server::Connection, v1};
-use larkspur_proof::{Error, FinalRound, ForcedReceipt, Round, RoundHeader, codec::Codec};
+use larkspur_proof::{FinalRound, ForcedReceipt, Round, RoundHeader, codec::Codec};
 
 use super::{
     Ledger,
@@ -32,7 +32,8 @@ pub const SEEN_RECEIPT_HEADER: &str = "larkspur-seen-receipt";
 pub(super) enum Shown {
     /// The directory has it, or will before the ledger signs anything (G22f).
     Known,
-    /// It is from a copy of the directory that has been abandoned (G22c).
+    /// It is from a copy of the directory that has been abandoned (G22c), or by a retired key (H7). An
+    /// honest witness may hold either, so its call is answered.
     Disowned,
 }
 
@@ -56,21 +57,16 @@ fn shown<T: Codec>(headers: &HeaderMap, name: &str) -> Result<Option<T>, Refusal
     Ok(Some(T::from_bytes(BASE64_STANDARD.decode(value).map_err(malformed)?)?))
 }
 
-/// Whether a signature is too late for its retired key. That may have leaked, so it must neither stop
-/// the ledger nor begin a catch-up. But an honest witness may hold one, so its call is answered (H7).
-pub(super) fn is_retired(verified: Result<(), Error>) -> Result<bool, Refusal> {
-    match verified {
-        Err(Error::RetiredKey) => Ok(true),
-        verified => Ok(verified.map(|()| false)?),
-    }
-}
-
 impl Ledger {
     async fn check_headers(
         self: &Arc<Self>,
         connection: &Connection,
         headers: &HeaderMap,
     ) -> Result<(), Refusal> {
+        // The service is about to stop, and must give out nothing more under that key (H7).
+        if self.key.is_retired_by(&self.committee()) {
+            return Err(Code::ShuttingDown.into());
+        }
         if let Some(round) = shown(headers, SEEN_ROUND_HEADER)? {
             self.check_round(connection, round).await?;
         }
@@ -94,19 +90,19 @@ impl Ledger {
         }
         let (number, seen) =
             (shown.header.round, Seen { round: Some(shown.clone()), ..Seen::default() });
+        let header = shown.header.clone();
+        let verify = move |ledger: &Self| Ok(shown.signed_by(&ledger.committee()).is_present()?);
+        let is_present = self.blocking(connection, verify).await?;
         let judge = move |ledger: &Self| {
-            if is_retired(shown.verify(&ledger.committee()))? {
-                return Ok(Some(Shown::Disowned));
-            }
             let tip = ledger.tip.borrow().clone();
-            if tip.is_final(number) && ledger.rounds.header(number)? == shown.header {
+            if tip.is_final(number) && ledger.rounds.header(number)? == header {
                 return Ok(Some(Shown::Known));
             }
-            Ok(ledger.is_abandoned(&tip, &shown.header)?.then_some(Shown::Disowned))
+            Ok((!is_present || ledger.is_abandoned(&tip, &header)?).then_some(Shown::Disowned))
         };
         let judge = || self.blocking(connection, judge.clone());
         let judged = self.judge_or_catch_up(seen, judge, format!("round {number}")).await?;
-        if judged == Shown::Known {
+        if judged == Shown::Known && is_present {
             self.release.raise(end_of(number));
         }
         Ok(judged)
@@ -118,11 +114,9 @@ impl Ledger {
         shown: ForcedReceipt,
     ) -> Result<Shown, Refusal> {
         let (id, seen) = (shown.id, Seen { receipt: Some(shown.clone()), ..Seen::default() });
-        let (slot, signature) = (shown.position, shown.signature.clone());
-        let verify = move |ledger: &Self| is_retired(shown.verify(&ledger.committee()).map(drop));
-        if self.blocking(connection, verify).await? {
-            return Ok(Shown::Disowned);
-        }
+        let slot = shown.position;
+        let verify = move |ledger: &Self| Ok(shown.signed_by(&ledger.committee()).is_present()?);
+        let is_present = self.blocking(connection, verify).await?;
         let judge_by_rounds = move |ledger: &Self| {
             let tip = ledger.tip.borrow().clone();
             if tip.is_final(slot.round) {
@@ -132,10 +126,7 @@ impl Ledger {
                     return Ok(Some(Shown::Known));
                 }
             }
-            // A retired key's receipt may be for a round that is not decided yet (H5).
-            let is_by_retired_key = signature.is_by_retired_key(&ledger.committee());
-            Ok((is_by_retired_key || ledger.is_decided(&tip, slot.round))
-                .then_some(Shown::Disowned))
+            Ok((!is_present || ledger.is_decided(&tip, slot.round)).then_some(Shown::Disowned))
         };
         let judge = || async {
             // The slot first: if the writer has forgotten it, the tip that is read next has its round.
@@ -147,24 +138,35 @@ impl Ledger {
         let judged =
             self.judge_or_catch_up(seen, judge, format!("a receipt for slot {slot}")).await?;
         // Members of version 0.2.0 get a receipt before it is released.
-        if judged == Shown::Known && !self.release.awaits_upgrade() {
+        if judged == Shown::Known && is_present && !self.release.awaits_upgrade() {
             self.release.raise(slot.plus(1));
         }
         Ok(judged)
     }
 
-    /// Verifies a draft, and has the directory catch up with it if it must (G22f).
+    /// The draft that a caller shows, unless a retired key has signed it (H7). No other goes into a [`Call`].
+    pub(super) async fn believed_draft(
+        self: &Arc<Self>,
+        connection: &Connection,
+        shown: Option<Draft>,
+    ) -> Result<Option<Draft>, Refusal> {
+        let Some(draft) = shown else { return Ok(None) };
+        let verify =
+            |ledger: &Self| Ok(draft.signed_by(&ledger.committee()).is_present()?.then_some(draft));
+        self.blocking(connection, verify).await
+    }
+
+    /// Has the directory catch up with a verified draft if it must (G22f).
     pub(super) async fn check_draft(
         self: &Arc<Self>,
         connection: &Connection,
         holder: Holder,
         draft: Draft,
     ) -> Result<(), Refusal> {
-        let check = |ledger: &Self| {
-            let is_earlier =
-                !is_retired(draft.verify(&ledger.committee()))? && !ledger.witnesses.is_own(&draft);
-            Ok((is_earlier && ledger.may_lead_to(&draft)?).then_some(draft))
-        };
+        if self.witnesses.is_own(&draft) {
+            return Ok(());
+        }
+        let check = |ledger: &Self| Ok(ledger.may_lead_to(&draft)?.then_some(draft));
         if let Some(draft) = self.blocking(connection, check).await? {
             self.ask(|to| Command::Drafted(holder, Box::new(draft), to)).await?;
         }
@@ -231,8 +233,11 @@ impl Ledger {
             return Ok(());
         }
         let check = move |ledger: &Self| {
-            let Excerpt { rounds, mut slots } = Excerpt::verified(offered, &ledger.committee())?;
             let (tip, mut kept) = (ledger.tip.borrow().clone(), Vec::new());
+            // Such a round is abandoned, unless a batch of a torn backup names its digest.
+            let is_decided = |round| ledger.is_decided(&tip, round);
+            let Excerpt { rounds, mut slots } =
+                Excerpt::verified(offered, &ledger.committee(), is_decided)?;
             for round in rounds {
                 if !ledger.is_abandoned(&tip, &round.header)? {
                     kept.push(round);

@@ -56,7 +56,10 @@ impl Default for Waits {
 /// What a witness shows, and asks for.
 pub(super) struct Call {
     pub(super) seen: Seen,
+    /// It is signed by the present key.
     pub(super) draft: Option<Draft>,
+    /// The caller has shown a retired key's draft instead, which it must forget (H7).
+    pub(super) has_retired_draft: bool,
     pub(super) start_number: Option<StartNumber>,
     pub(super) keeps_drafts: bool,
     pub(super) header: Option<CertifiedHeader>,
@@ -339,7 +342,7 @@ impl Ledger {
         caller: Caller,
         call: &Call,
     ) -> Result<bool, Refusal> {
-        let (seen, mut disowned) = (&call.seen, false);
+        let (seen, mut disowned) = (&call.seen, call.has_retired_draft);
         let holder = match (connection.party, caller) {
             (Party::Member(_), Caller::Member { epoch, member, .. }) => Some((epoch, member)),
             _ => None,
@@ -373,7 +376,7 @@ impl Ledger {
             // A slot is of no use to an old copy without its transaction (G22e).
             let synced = self.slots.backed_up(call.wanted.and_then(|it| it.slot), reach);
             if let Some(number) = call.start_number.as_ref().filter(|it| self.release.is_rival(it))
-                && !super::rollback::is_retired(number.verify(&committee))?
+                && number.signed_by(&committee).is_present()?
             {
                 self.release.outbid(number);
             }

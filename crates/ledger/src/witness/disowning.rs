@@ -1,7 +1,7 @@
 //! The ledger's word that a witness must forget what it has shown (G22c). It is signed, as it erases
 //! what the ledger has signed.
 
-use larkspur_proof::{Committee, Date, Domain, LedgerSignature, LedgerSigner, codec::Codec};
+use larkspur_proof::{Committee, Domain, LedgerSignature, LedgerSigner, SignedBy, codec::Codec};
 
 use super::Seen;
 use crate::draft::Draft;
@@ -25,9 +25,8 @@ impl Disowning<'_> {
     }
 
     pub(crate) fn is_signed(&self, committee: &Committee, signature: &LedgerSignature) -> bool {
-        signature
-            .verify(committee, (DOMAIN, &self.message(committee)), Date::NOW, "disowning")
-            .is_ok()
+        let message = self.message(committee);
+        signature.signed_by(committee, (DOMAIN, &message), "disowning") == SignedBy::PresentKey
     }
 
     fn message(&self, committee: &Committee) -> Vec<u8> {

@@ -55,9 +55,15 @@ impl Seen {
         }
     }
 
+    /// For what this node has saved itself, perhaps before the key was retired.
     pub(crate) fn verify(&self, committee: &Committee) -> Result<(), Error> {
         self.round.iter().try_for_each(|round| round.verify(committee))?;
         self.receipt.iter().try_for_each(|receipt| receipt.verify(committee).map(drop))
+    }
+
+    pub(crate) fn require_present_key(&self, committee: &Committee) -> Result<(), Error> {
+        self.round.iter().try_for_each(|it| it.signed_by(committee).require_present())?;
+        self.receipt.iter().try_for_each(|it| it.signed_by(committee).require_present())
     }
 
     /// The number of its round; 0 if it has none.
@@ -110,8 +116,8 @@ impl Kept {
 
     fn verify(&self, committee: &Committee) -> Result<(), Error> {
         self.seen.verify(committee)?;
-        self.start_number.iter().try_for_each(|number| number.verify(committee))?;
-        self.draft.iter().try_for_each(|draft| draft.verify(committee))
+        self.start_number.iter().try_for_each(|it| it.signed_by(committee).require_present())?;
+        self.draft.iter().try_for_each(|it| it.signed_by(committee).require_present())
     }
 
     fn marked(mut self, is_complete: bool) -> Self {

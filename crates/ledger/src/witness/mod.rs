@@ -252,7 +252,7 @@ impl Witness {
         let mut peer = member_client(url).map_err(|_| Code::Unreachable)?;
         let status = peer.status(v1::StatusRequest::default()).await?.into_inner();
         let round = optional::<FinalRound>(status.final_round)?.ok_or(Code::NotFound)?;
-        round.verify(&self.ledger.verifier())?;
+        round.signed_by(&self.ledger.verifier()).require_present()?;
         let newest = self.newest_header().await.ok_or(Code::NotFound)?;
         let digest = round.header.digest();
         offers.insert(url, digest);

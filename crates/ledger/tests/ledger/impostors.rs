@@ -19,17 +19,18 @@ use crate::{support::*, witnesses::call};
 struct AnswerEncoder;
 
 impl Encoder for AnswerEncoder {
-    type Item = v1::WitnessResponse;
+    type Item = Vec<u8>;
     type Error = tonic::Status;
 
     fn encode(&mut self, answer: Self::Item, out: &mut EncodeBuf<'_>) -> tonic::Result<()> {
-        out.put_slice(&answer.encode_to_vec());
+        out.put_slice(&answer);
         Ok(())
     }
 }
 
-/// It gives this answer to every call.
-async fn impostor(ledger: &TestLedger, answer: v1::WitnessResponse) -> StandIn {
+/// The URL of a server that gives this answer to every call.
+pub async fn answering(answer: &impl Message) -> String {
+    let answer = answer.encode_to_vec();
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
     let router = Router::new().fallback(async move || {
@@ -38,7 +39,11 @@ async fn impostor(ledger: &TestLedger, answer: v1::WitnessResponse) -> StandIn {
         ([("content-type", "application/grpc")], Body::new(body))
     });
     tokio::spawn(axum::serve(listener, router).into_future());
-    StandIn::new(&url, ledger.fixture.committee.clone()).unwrap()
+    url
+}
+
+async fn impostor(ledger: &TestLedger, answer: v1::WitnessResponse) -> StandIn {
+    StandIn::new(&answering(&answer).await, ledger.fixture.committee.clone()).unwrap()
 }
 
 #[tokio::test]

@@ -36,10 +36,14 @@ impl Epochs {
     }
 
     /// Learns a proof that the ledger has taken, and says whether it could. A rival of the member's own
-    /// is saved after those, so that it halts the member at every start too. It blocks.
+    /// is saved after those, so that it halts the member at every start too, unless the member has seen its
+    /// own settle. It blocks.
     pub fn learn_from_the_ledger(&self, proof: &ClosingProof) -> bool {
         if self.try_to_learn(proof) {
             return true;
+        }
+        if proof.header().epoch < self.open_epoch.load(Relaxed) {
+            return false;
         }
         let _learning = self.learning.lock();
         let mut known = Committees::clone(&self.known());
@@ -72,3 +76,6 @@ impl Epochs {
         Err(Halt::Forked { height: rival.as_ref().map_or(own, |it| &it.header).height, rival })
     }
 }
+
+#[cfg(test)]
+mod tests;
