@@ -4,6 +4,7 @@
 //! false claim costs only its author. The ledger is asked unprompted, as retired members may stay
 //! silent about their successors, or be gone.
 
+mod refresh;
 mod schedule;
 
 use std::{
@@ -13,18 +14,21 @@ use std::{
     time::Duration,
 };
 
-use futures::{FutureExt, StreamExt, future::join_all, stream::FuturesUnordered};
+use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use larkspur_api::{
     Channel, Code, MAX_CLOSINGS_BYTES, Refusal,
     v1::{self, epochs_client::EpochsClient},
 };
-use larkspur_proof::{ClosingProof, Committee, Committees, Digest, Error as Flaw, FinalRound};
+use larkspur_proof::{
+    ClosingProof, Committee, Committees, Digest, Error as Flaw, FinalRound, LedgerSignature,
+};
 use tokio::{
     sync::Mutex,
     time::{Instant, timeout_at},
 };
 use tokio_util::task::AbortOnDropHandle;
 
+pub(crate) use self::refresh::Freshness;
 use self::schedule::Schedule;
 use crate::{
     Client, Contradiction, Error, certificates::off_thread, error::answer, network::Network,
@@ -37,9 +41,6 @@ const TIMEOUT: Duration = Duration::from_secs(3);
 const HEAD_START: Duration = Duration::from_secs(1);
 /// Between two searches for a ledger that does not answer.
 const SEARCH_PAUSE: Duration = Duration::from_secs(10);
-/// How long a merchant's check goes by the ledger's answer, and by the lack of one.
-const FRESH_FOR: Duration = Duration::from_secs(3_600);
-const UNANSWERED_FOR: Duration = Duration::from_secs(60);
 
 /// The task that asks the ledger. It starts when the client first turns to a member.
 #[derive(Default)]
@@ -50,7 +51,7 @@ pub(crate) struct LedgerWatch {
     /// When the members were last asked where the ledger is. It is locked while they are.
     searched: Mutex<Option<Instant>>,
     /// When a merchant's check must next ask for closing proofs. It is locked while one does.
-    refresh_due: Arc<Mutex<Option<Instant>>>,
+    refresh_due: Arc<Mutex<refresh::Due>>,
 }
 
 impl Client {
@@ -80,6 +81,16 @@ impl Client {
     /// still sign any round that is dated before then, so the round proves nothing against a log (H16).
     pub fn is_by_retired_key(&self, round: &FinalRound) -> bool {
         round.signature.is_by_retired_key(&self.network.certificates.newest())
+    }
+
+    /// For a verified answer from the ledger's URL. The true ledger gives none under a retired key (H6),
+    /// and a follower only until it has caught up, so that is no answer (H16).
+    pub(crate) fn require_present_key(&self, signature: &LedgerSignature) -> Result<(), Error> {
+        if signature.is_by_retired_key(&self.network.certificates.newest()) {
+            let why = "the server's answer is signed by a key that the ledger has retired";
+            return Err(Refusal::new(Code::CatchingUp, why).into());
+        }
+        Ok(())
     }
 
     /// Fetches the closing proofs that a proof of `epoch` needs. Once this has succeeded, a proof that
@@ -121,28 +132,6 @@ impl Network {
             *searched = Some(Instant::now());
         }
         has_left()
-    }
-
-    /// Asks for closing proofs, unless that has just been done: the ledger, or else the members.
-    pub async fn refresh_if_due(self: &Arc<Self>) {
-        let mut due = self.ledger_watch.refresh_due.clone().lock_owned().await;
-        if due.is_some_and(|at| Instant::now() < at) {
-            return;
-        }
-        // It outlasts a caller that gives up, or else each later one would begin again.
-        let network = self.clone();
-        _ = self.runtime.spawn(async move { *due = Some(network.refresh().await) }).await;
-    }
-
-    /// Returns when the next refresh is due.
-    async fn refresh(&self) -> Instant {
-        let ask = |url| self.ask_ledger(url, self.pinned.epoch());
-        if join_all(self.ledger_urls().into_iter().map(ask)).await.iter().any(Result::is_ok) {
-            return Instant::now() + FRESH_FOR;
-        }
-        let servers = Vec::from_iter(self.roster().servers().flat_map(Server::channel));
-        join_all(servers.into_iter().map(|it| self.ask(it, self.pinned.epoch()))).await;
-        Instant::now() + UNANSWERED_FOR
     }
 
     /// Waits until the ledger has answered once, or has failed to.

@@ -54,11 +54,9 @@ pub(crate) struct OnContract {
 }
 
 impl Client {
-    /// Checks a proof, and returns its position. With the stand-in ledger, and for any
-    /// pre-confirmation, that is done offline, unless the ledger's key needs closing proofs.
-    /// On Ethereum it asks [the node](crate::Options::ethereum), and fails with [`Code::CatchingUp`]
-    /// if the round or slot is not final there.
-    pub async fn verify_inclusion(&self, inclusion: &Inclusion) -> Result<Position, Error> {
+    /// Checks that a proof is signed or final, and returns its position. A retired key of the ledger counts
+    /// for what it has dated early enough.
+    pub(crate) async fn verify_as_dated(&self, inclusion: &Inclusion) -> Result<Position, Error> {
         match (inclusion, inclusion.round()) {
             (Inclusion::Accepted(receipt), _) if self.is_on_ethereum() => {
                 match self.node()?.slot(receipt.id).await?.position {
@@ -75,7 +73,8 @@ impl Client {
         }
     }
 
-    /// The same for a round.
+    /// Checks a round as history: a retired key of the ledger counts for what it has dated early enough.
+    /// On Ethereum it asks [the node](crate::Options::ethereum).
     pub async fn verify_round(&self, round: &FinalRound) -> Result<(), Error> {
         if !self.is_on_ethereum() {
             return self.network.with_ledger_keys(|known| round.verify(known.newest())).await;
@@ -105,13 +104,14 @@ impl Client {
         }
     }
 
-    /// The round in a field that is empty before the first.
+    /// A server's newest round, from a field that is empty before the first.
     pub(crate) async fn verified_round(&self, bytes: Bytes) -> Result<Option<FinalRound>, Error> {
         if bytes.is_empty() {
             return Ok(None);
         }
         let round = FinalRound::from_bytes(bytes)?;
         self.verify_round(&round).await?;
+        self.require_present_key(&round.signature)?;
         Ok(Some(round))
     }
 

@@ -67,7 +67,7 @@ impl Client {
             return Err(Error::UNRELATED_PROOF);
         }
         match self.network.with_ledger_keys(|known| proof.verify(known.newest())).await {
-            Ok(()) => Ok(Fate::Dead(proof.into())),
+            Ok(()) => self.require_present_key(&proof.signature).map(|()| Fate::Dead(proof.into())),
             Err(Error::FalseProof(larkspur_proof::Error::Premature)) => Ok(Fate::Unknown),
             Err(error) => Err(error),
         }

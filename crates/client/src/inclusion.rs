@@ -9,8 +9,8 @@ use larkspur_api::{
 };
 use larkspur_proof::{
     CertificateKind, Claim, ClaimedEntry, Committee, Committees, Digest, Evidence, FinalRound,
-    ForcedProof, ForcedReceipt, Header, Height, Position, Preconfirmation, RoundHeader,
-    SettlementProof, TxId, codec::Codec,
+    ForcedProof, ForcedReceipt, Header, Height, LedgerSignature, Position, Preconfirmation,
+    RoundHeader, SettlementProof, TxId, codec::Codec,
 };
 
 use crate::{
@@ -100,6 +100,14 @@ impl Inclusion {
             Self::Certified(_) | Self::Posted(_) | Self::Accepted(_) => None,
             Self::SettledAhead(proof) => Some(&proof.round),
             Self::Settled(proof) => Some(&proof.round),
+        }
+    }
+
+    /// The ledger's signature. A pre-confirmation has none.
+    pub(crate) fn ledger_signature(&self) -> Option<&LedgerSignature> {
+        match self {
+            Self::Accepted(receipt) => Some(&receipt.signature),
+            _ => self.round().map(|round| &round.signature),
         }
     }
 
@@ -453,7 +461,8 @@ impl Client {
         if let Some(header) = inclusion.header() {
             self.catch_up_with_ledger(header).await?;
         }
-        let position = self.verify_inclusion(&inclusion).await?;
+        let position = self.verify_as_dated(&inclusion).await?;
+        inclusion.ledger_signature().map_or(Ok(()), |it| self.require_present_key(it))?;
         if key.matches(inclusion.id(), position) {
             Ok(Some(inclusion))
         } else {

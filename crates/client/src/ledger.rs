@@ -76,12 +76,14 @@ impl Client {
             force_response::Outcome::Receipt(bytes) => {
                 let receipt = ForcedReceipt::from_bytes(bytes)?;
                 self.network.with_ledger_keys(|known| receipt.verify(known.newest())).await?;
+                self.require_present_key(&receipt.signature)?;
                 (receipt.id, Forced::Accepted(receipt))
             }
             force_response::Outcome::SettlementProof(bytes) => {
                 let proof = SettlementProof::from_bytes(bytes)?;
                 self.catch_up_with_ledger(&proof.header).await?;
                 self.network.with_ledger_keys(|known| proof.verify_with(known)).await?;
+                self.require_present_key(&proof.round.signature)?;
                 (proof.id, Forced::Settled(Box::new(proof)))
             }
         };

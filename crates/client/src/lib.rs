@@ -13,6 +13,7 @@ mod inclusion;
 mod ledger;
 mod members;
 mod network;
+mod online_check;
 mod order;
 mod pages;
 mod paid;

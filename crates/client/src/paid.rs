@@ -8,7 +8,7 @@ use larkspur_proof::{
     Committee, Committees, Error, Position, PublicKey, Transaction, codec::Codec,
 };
 
-use crate::{Client, Inclusion, network::now_ms};
+use crate::{Client, Inclusion, epochs::Freshness, network::now_ms};
 
 /// An older pre-confirmation of an epoch that has closed may have been forged with retired keys.
 const RECENT_MS: u64 = 300_000;
@@ -78,7 +78,8 @@ impl ExpectedPayment<'_> {
 
     /// The same through a client, which keeps up with closing proofs, and asks
     /// [its Ethereum node](crate::Options::ethereum) whether a round is final. A pre-confirmation by
-    /// a retired committee must be recent, or settled. Only [`FalseProof`](crate::Error::FalseProof)
+    /// a retired committee must be recent, or settled. The ledger must confirm a proof under a key that
+    /// it has retired. Only [`FalseProof`](crate::Error::FalseProof)
     /// says anything against the proof.
     pub async fn verify_by(
         &self,
@@ -86,11 +87,16 @@ impl ExpectedPayment<'_> {
         proof: &[u8],
         transaction: Option<&[u8]>,
     ) -> Result<Paid, crate::Error> {
-        let Inclusion::Certified(held) = decode(proof)? else {
-            return self.verify_own(client, proof, transaction).await;
-        };
-        client.network.refresh_if_due().await;
-        let paid = self.verify_own(client, proof, transaction).await?;
+        let inclusion = decode(proof)?;
+        if let Inclusion::Certified(_) = inclusion {
+            client.network.refresh_if_due(Freshness::Hour).await;
+        }
+        if let Some(header) = inclusion.header() {
+            client.learn_epoch(header.epoch).await?;
+        }
+        client.verify_inclusion(&inclusion).await?;
+        let paid = self.paid_by(client.committee(), &inclusion, proof, transaction)?;
+        let Inclusion::Certified(held) = inclusion else { return Ok(paid) };
         let is_retired = held.header().epoch < client.network.certificates.newest().epoch();
         if !is_retired || now_ms().saturating_sub(held.header().log_time_ms) < RECENT_MS {
             return Ok(paid);
@@ -105,21 +111,6 @@ impl ExpectedPayment<'_> {
             Err(crate::Error::Contradiction(_)) => Err(Error::Mismatch("the settled log").into()),
             Err(error) => Err(error),
         }
-    }
-
-    /// [`Self::verify_by`], for a proof that no stranger can have made with retired keys.
-    async fn verify_own(
-        &self,
-        client: &Client,
-        proof: &[u8],
-        transaction: Option<&[u8]>,
-    ) -> Result<Paid, crate::Error> {
-        let inclusion = decode(proof)?;
-        if let Some(header) = inclusion.header() {
-            client.learn_epoch(header.epoch).await?;
-        }
-        client.verify_inclusion(&inclusion).await?;
-        Ok(self.paid_by(client.committee(), &inclusion, proof, transaction)?)
     }
 
     /// `inclusion` is what `proof` holds, and has been verified.

@@ -4,9 +4,7 @@
 use std::collections::BTreeMap;
 
 use larkspur_api::MAX_SETTLE_HEIGHTS;
-use larkspur_proof::{
-    Error::RetiredKey, Header, Height, Preconfirmation, SettlementProof, TxId, merkle::Path,
-};
+use larkspur_proof::{Header, Height, Preconfirmation, SettlementProof, TxId, merkle::Path};
 
 use crate::{Client, Error};
 
@@ -46,17 +44,11 @@ impl Client {
         while !by_height.is_empty() {
             let heights = by_height.keys().take(MAX_SETTLE_HEIGHTS).map(|it| it.0).collect();
             let Some((round, paths)) = self.header_paths(heights).await? else { break };
-            let newest = self.network.certificates.newest();
-            if self.is_by_retired_key(&round) {
-                return Err(RetiredKey.into());
-            }
-            let (count, root) = (round.header.settled_height.0, round.header.settled_root);
             for header_path in paths {
                 let (_, numbers) = by_height.pop_first().ok_or(Error::UNRELATED_PROOF)?;
                 for number in numbers {
                     let OldProof { header, id, entry, path } = old[number].clone();
-                    let holds = header.is_in_history(&header_path, count, &root)
-                        && header.check_settled(&newest).is_ok()
+                    let holds = self.is_header_settled(&header, &round, &header_path).await?
                         && header.check_entry(&id, entry, &path).is_ok();
                     let (round, header_path) = (round.clone(), header_path.clone());
                     proofs[number] = holds.then_some(SettlementProof {

@@ -95,7 +95,7 @@ impl Client {
         Ok(Some((round, paths.collect::<Result<_, _>>()?)))
     }
 
-    async fn is_header_settled(
+    pub(crate) async fn is_header_settled(
         &self,
         header: &Header,
         round: &FinalRound,

@@ -24,6 +24,16 @@ const ASK_AGAIN_AFTER_MS = 10_000;
 const LONGEST_BACKOFF_MS = 160_000;
 /** How long a merchant's check goes without the ledger's answer before it asks again. */
 const UNANSWERED_FOR_MS = 60_000;
+/** For one of the ledger's proofs it is this many times the wait, so a silent ledger delays few checks. */
+const PAUSE_PER_WAIT = 20;
+/** How long the ledger's answer is good for one of its proofs. */
+const BRIEFLY_MS = 1_000;
+
+/**
+ * How recently the closing proofs must have been asked for. Members' keys are retired in routine, so an
+ * hour will do for a pre-confirmation. The ledger's key is retired because it may have leaked already.
+ */
+export type Freshness = "hour" | "second";
 
 /** Each of the ledger's addresses has its own, so that a false ledger cannot delay the true one. */
 interface Schedule {
@@ -46,8 +56,8 @@ export class Epochs {
    * ledger has first answered or failed, or a second has passed: a silent one must stop no payment.
    */
   #headStart: Promise<void> | undefined;
-  #refreshing = Promise.resolve();
-  #refreshDueMs = 0;
+  #refreshing: Promise<void> | undefined;
+  readonly #refreshDueMs = { hour: 0, second: 0 };
 
   constructor(
     readonly committees: Committees,
@@ -128,18 +138,29 @@ export class Epochs {
   }
 
   /** Asks the ledger, or else the members, unless that has just been done. It never rejects. */
-  refreshIfDue(memberUrls: readonly string[]): Promise<void> {
+  async refreshIfDue(memberUrls: readonly string[], freshness: Freshness): Promise<void> {
+    if (Date.now() < this.#refreshDueMs[freshness]) return;
+    this.#refreshing ??= this.#refresh(memberUrls).finally(() => (this.#refreshing = undefined));
+    return this.#refreshing;
+  }
+
+  async #refresh(memberUrls: readonly string[]): Promise<void> {
+    const [beganMs, dueMs] = [Date.now(), this.#refreshDueMs];
+    const isHourly = beganMs >= dueMs.hour;
+    // Only asking from the pinned epoch shows a rival of a closing proof that is held.
+    const { epoch } = isHourly ? this.committees.pinned : this.committees.newest;
     const anyAnswers = async (urls: readonly string[]) => {
-      const calls = urls.map((url) => this.#ask(url, this.committees.pinned.epoch));
+      const calls = urls.map((url) => this.#ask(url, epoch));
       return (await Promise.allSettled(calls)).some(({ status }) => status === "fulfilled");
     };
-    if (Date.now() < this.#refreshDueMs) return this.#refreshing;
-    this.#refreshDueMs = Infinity;
-    this.#refreshing = anyAnswers(this.#ledgerUrls()).then(async (isAnswered) => {
-      if (!isAnswered) await anyAnswers(memberUrls);
-      this.#refreshDueMs = Date.now() + (isAnswered ? ASK_LEDGER_EVERY_MS : UNANSWERED_FOR_MS);
-    });
-    return this.#refreshing;
+    const isAnswered = await anyAnswers(this.#ledgerUrls());
+    if (!isAnswered) await anyAnswers(memberUrls);
+    const nowMs = Date.now();
+    const pauseMs = isAnswered
+      ? 0
+      : Math.min((nowMs - beganMs) * PAUSE_PER_WAIT, UNANSWERED_FOR_MS);
+    dueMs.second = nowMs + Math.max(pauseMs, BRIEFLY_MS);
+    if (isHourly) dueMs.hour = nowMs + (isAnswered ? ASK_LEDGER_EVERY_MS : UNANSWERED_FOR_MS);
   }
 
   /** Starts to ask the ledger: now, and then hourly for as long as the client lives. */

@@ -8,7 +8,7 @@ import {
   expectUrls,
 } from "./arguments.js";
 import { type CallOptions, DEFAULT_TIMEOUT_MS } from "./client.js";
-import { Epochs } from "./epochs.js";
+import { Epochs, type Freshness } from "./epochs.js";
 import { EthereumNode } from "./ethereum.js";
 import {
   about,
@@ -28,6 +28,7 @@ import { ensure, ProofError } from "./proof/error.js";
 import { type Claim, findEvidence, mayBeAbandoned, verifyEvidence } from "./proof/evidence.js";
 import { asFinal, type CertifiedHeader, type Header } from "./proof/header.js";
 import { type ExpectedPayment, type Paid, roundIn, verifyPayment } from "./proof/payment.js";
+import { UpperBound } from "./proof/position.js";
 import { type Preconfirmation, upgraded, verifyPreconfirmation } from "./proof/preconfirmation.js";
 import {
   type AbsenceProof,
@@ -50,6 +51,7 @@ import { checkSigned, type Transaction } from "./proof/transaction.js";
 import { claimOf, reanchorer } from "./reanchor.js";
 import { type Code, isFinal, Refusal } from "./refusal.js";
 import { Restarts, type RestartWindow } from "./restart.js";
+import { confirmIfRetired, requirePresentKey, signatureIn } from "./retired.js";
 import { inboxOf, Searches, type Source } from "./search.js";
 import { Sender } from "./sender.js";
 import { MAX_TIMER_MS, Scope, sleep, within } from "./time.js";
@@ -172,23 +174,27 @@ export class Ledger {
   }
 
   /**
-   * Verifies a `.lksp` or `.lkfp` file, with any closing proofs fetched, and the Ethereum node asked. A
-   * `Refusal` says nothing against the proof.
+   * Verifies a `.lksp` or `.lkfp` file, with any new closing proofs fetched first, and the Ethereum node
+   * asked. The ledger must confirm a proof under a key that it has retired. A `Refusal` says nothing
+   * against the proof.
    */
   async verify(bytes: Uint8Array, options: CallOptions = {}): Promise<LedgerProof> {
     expectBytes(bytes, "the proof");
+    expectCallOptions(options);
     const isForced = new TextDecoder().decode(bytes.subarray(0, 4)) === "LKFP";
     const verify = isForced ? verifyForcedProof : verifySettlementProof;
-    const [node, round] = [this.#node, claimedRound(bytes, true)];
-    const digest = node && (await this.#insist(options, (signal) => node.digest(round, signal)));
+    const digest = await this.#prepareFor(claimedRound(bytes, true), options);
     const check = () => verify(this.committees, bytes, digest);
-    return this.#epochs.verifiedByAnyone(this.#memberUrls(), check);
+    const proof = await this.#epochs.verifiedByAnyone(this.#memberUrls(), check);
+    await confirmIfRetired(this.committee, proof, (key) => this.inclusion(key, options));
+    return proof;
   }
 
   /**
-   * `verifyPayment`, with any closing proofs fetched, and the Ethereum node asked. A pre-confirmation by
-   * a retired committee must be recent, or settled. A `Refusal`, or a `ProofError` that
-   * `mayNeedClosingProofs`, says nothing against the proof.
+   * `verifyPayment`, with any new closing proofs fetched first, and the Ethereum node asked. A
+   * pre-confirmation by a retired committee must be recent, or settled. The ledger must confirm a proof
+   * under a key that it has retired. A `Refusal`, or a `ProofError` that `mayNeedClosingProofs`, says
+   * nothing against the proof.
    */
   async verifyPayment(
     proof: Uint8Array,
@@ -197,9 +203,17 @@ export class Ledger {
   ): Promise<Paid> {
     expectBytes(proof, "the proof");
     expectCallOptions(options);
-    if (!roundIn(proof)) await this.#refreshIfDue(options);
-    const paid = await this.#verifyOwn(proof, expected, options);
-    if (!paid.preconfirmation) return paid;
+    const round = roundIn(proof)?.round;
+    if (round === undefined) await this.#refreshIfDue("hour", options);
+    const roundDigest = round === undefined ? round : await this.#prepareFor(round, options);
+    const verify = () => verifyPayment(this.committees, proof, { roundDigest, ...expected });
+    const paid = await this.#epochs.verifiedByAnyone(this.#memberUrls(), verify);
+    if (!paid.preconfirmation) {
+      const position = paid.position instanceof UpperBound ? paid.position.slot : paid.position;
+      const old = { id: paid.transaction.id, position, bytes: proof };
+      await confirmIfRetired(this.committee, old, (key) => this.inclusion(key, options));
+      return paid;
+    }
     const { epoch, logTimeMs } = paid.preconfirmation.certified.header;
     if (epoch === this.committee.epoch || Date.now() - Number(logTimeMs) < RECENT_MS) return paid;
     const [settled] = await this.settle([paid.preconfirmation], options).catch((error: unknown) => {
@@ -210,30 +224,26 @@ export class Ledger {
     throw new Refusal("pending", "Its committee has retired, and it has not settled.");
   }
 
+  /** Gets what it takes to check this round: on Ethereum its digest, and otherwise the newest keys. */
+  async #prepareFor(round: bigint, options: CallOptions): Promise<string | undefined> {
+    const node = this.#node;
+    if (node) return this.#insist(options, (signal) => node.digest(round, signal));
+    if (!this.committee.ledger.contract) await this.#refreshIfDue("second", options);
+    return undefined;
+  }
+
   /** The refresh goes on if this call gives up. */
-  async #refreshIfDue({ timeoutMs = DEFAULT_TIMEOUT_MS, signal }: CallOptions): Promise<void> {
+  async #refreshIfDue(
+    freshness: Freshness,
+    { timeoutMs = DEFAULT_TIMEOUT_MS, signal }: CallOptions,
+  ): Promise<void> {
     const scope = new Scope(signal);
     const isDone = await Promise.race([
-      this.#epochs.refreshIfDue(this.#memberUrls()).then(() => true),
+      this.#epochs.refreshIfDue(this.#memberUrls(), freshness).then(() => true),
       sleep(Math.min(timeoutMs, MAX_TIMER_MS), scope.signal),
     ]).finally(scope.close);
     signal?.throwIfAborted();
     if (!isDone) throw noAnswer();
-  }
-
-  /** The same for a proof that no stranger can have made with retired keys. */
-  async #verifyOwn(
-    proof: Uint8Array,
-    expected: ExpectedPayment,
-    options: CallOptions = {},
-  ): Promise<Paid> {
-    const [node, claimed] = [this.#node, roundIn(proof)];
-    const roundDigest =
-      node &&
-      claimed &&
-      (await this.#insist(options, (signal) => node.digest(claimed.round, signal)));
-    const verify = () => verifyPayment(this.committees, proof, { roundDigest, ...expected });
-    return this.#epochs.verifiedByAnyone(this.#memberUrls(), verify);
   }
 
   /**
@@ -389,7 +399,7 @@ export class Ledger {
     expect(Array.isArray(old), "the proofs", "in an array");
     expectCallOptions(options);
     const claims = old.map(claimOf);
-    await this.#refreshIfDue(options);
+    await this.#refreshIfDue("second", options);
     const proofs = new Map<Placed, LedgerProof | undefined>();
     const possible = claims.filter(({ certified }) => certified.header.height > 0n);
     const joiner = (round: FinalRound, body: Json) => reanchorer(this.committees, round, body);
@@ -623,6 +633,7 @@ export class Ledger {
         const verify = () => verifyAbsenceProof(this.committee, binary(body, "proof"));
         const proof = await this.#epochs.verified(url, verify);
         ensure(proof.id === transaction.id, "mismatch", "the proof is of another transaction");
+        requirePresentKey(this.committee, signatureIn(proof.bytes));
         return { status: "dead", proof };
       } catch (error) {
         if (error instanceof ProofError && error.code === "premature") return { status: "unknown" };
@@ -666,7 +677,10 @@ export class Ledger {
 
   async #verifiedRound(url: string, bytes: Uint8Array, signal: AbortSignal): Promise<FinalRound> {
     const digest = await this.#node?.digest(claimedRound(bytes, false), signal);
-    return this.#epochs.verified(url, () => verifyFinalRound(this.committee, bytes, digest));
+    const verify = () => verifyFinalRound(this.committee, bytes, digest);
+    const round = await this.#epochs.verified(url, verify);
+    requirePresentKey(this.committee, round.signature);
+    return round;
   }
 
   async #insist<T>(options: CallOptions, request: (signal: AbortSignal) => Promise<T>): Promise<T> {
@@ -720,6 +734,7 @@ export class Ledger {
     const proof = await this.#epochs.verified(url, async () =>
       verify(this.committees, file, digest),
     );
+    requirePresentKey(this.committee, signatureIn(file));
     const { id, position, bytes } = about(key, proof);
     return { stage, id, position, bytes };
   }

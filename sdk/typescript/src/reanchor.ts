@@ -4,7 +4,7 @@
 import { expectBytes } from "./arguments.js";
 import { binary, type Json } from "./http.js";
 import type { Committees } from "./proof/epochs.js";
-import { ensure, ProofError } from "./proof/error.js";
+import { ProofError } from "./proof/error.js";
 import { decodePreconfirmation } from "./proof/preconfirmation.js";
 import {
   decodeSettlementProof,
@@ -28,14 +28,13 @@ export function reanchorer(
   round: FinalRound,
   body: Json,
 ): (claims: readonly Placed[], headerPath: Uint8Array) => (LedgerProof | undefined)[] {
-  const isPresent = !committees.newest.hasRetiredSigner(round.signature);
-  ensure(isPresent, "retired_key", "the server's round is signed by a retired key");
   const encoded = binary(body, "final_round");
   const join = (claim: Placed, headerPath: Uint8Array) => {
     try {
       return joinSettlement(committees, round, { round: encoded, headerPath }, [claim])[0];
     } catch (error) {
-      if (error instanceof ProofError) return undefined;
+      // The path has proved the header by then, so an unknown epoch is a true one.
+      if (error instanceof ProofError && !error.mayNeedClosingProofs) return undefined;
       throw error;
     }
   };

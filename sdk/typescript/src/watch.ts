@@ -65,7 +65,9 @@ export class LedgerWatch {
     const { settled } = await getAndClose(url, "/v1/status", signal);
     if (!settled) return undefined;
     const bytes = binary(settled as Json, "final_round");
-    return this.epochs.verified(url, () => verifyFinalRound(this.epochs.committees, bytes));
+    const verify = () => verifyFinalRound(this.epochs.committees, bytes);
+    const round = await this.epochs.verified(url, verify);
+    return (await this.epochs.isByRetiredKey(round)) ? undefined : round;
   }
 
   /** Compares a round that ends before the feed with a member's header just after it. */

@@ -79,6 +79,11 @@ impl Settlement {
         Ok(())
     }
 
+    /// Drops waiting rounds that are not to be believed.
+    pub fn forget_rounds(&mut self, is_doubted: impl Fn(&FinalRound) -> bool) {
+        self.waiting.retain(|round| !is_doubted(round));
+    }
+
     /// Compares a verified round of any age with the batches so far, and keeps nothing of it.
     pub fn check(&self, round: &FinalRound) -> Result<(), Error> {
         let Some(newest) = &self.newest else { return Ok(()) };

@@ -1,6 +1,7 @@
 //! A client that pinned the first committee file, while the committee changes.
 
 mod ledger_keys;
+mod retired_ledger_key;
 
 use std::{
     collections::{BTreeMap, BTreeSet},

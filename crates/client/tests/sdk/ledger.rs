@@ -29,6 +29,8 @@ pub struct Ledger {
     pub oldest: Arc<OnceLock<u64>>,
     /// What it was asked to prove absent.
     pub shown: Arc<Mutex<Vec<Transaction>>>,
+    /// Once set, it signs its rounds in place of the first key.
+    pub key: Arc<OnceLock<LedgerSecret>>,
     fixture: Arc<Fixture>,
 }
 
@@ -51,6 +53,7 @@ impl Ledger {
             misleads,
             oldest,
             shown,
+            key: Arc::default(),
             fixture,
         }
     }
@@ -82,7 +85,10 @@ impl Ledger {
             settled_digest: batches.last().map(|last| last.header().digest()).unwrap_or_default(),
             settled_log_time_ms: batches.last().map_or(0, |last| last.header().log_time_ms),
         };
-        (self.fixture.finalize(header), tree)
+        match self.key.get() {
+            Some(key) => (header.sign(key), tree),
+            None => (self.fixture.finalize(header), tree),
+        }
     }
 }
 

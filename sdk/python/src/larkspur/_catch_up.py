@@ -9,7 +9,7 @@ import asyncio
 import time
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
-from typing import TypeVar
+from typing import Literal, TypeVar
 
 from ._committee import Committee
 from ._epochs import ClosingProof, Committees
@@ -31,6 +31,17 @@ _ASK_LEDGER_AGAIN_AFTER_S = 10.0
 _LONGEST_BACKOFF_S = 160.0
 # How long a merchant's check goes without the ledger's answer before it asks again.
 _UNANSWERED_FOR_S = 60.0
+# For one of the ledger's proofs it is this many times the wait, so a silent ledger delays few.
+_PAUSE_PER_WAIT = 20
+# How long the ledger's answer is good for one of its proofs.
+_BRIEFLY_S = 1.0
+
+Freshness = Literal["hour", "second"]
+"""How recently the closing proofs must have been asked for.
+
+Members' keys are retired in routine, so an hour will do for a pre-confirmation. The ledger's key is
+retired because it may have leaked already.
+"""
 
 
 class CatchUp:
@@ -44,7 +55,7 @@ class CatchUp:
         self._searching = asyncio.Lock()
         self._search_due = 0.0
         self._refreshing: asyncio.Task[None] | None = None
-        self._refresh_due = 0.0
+        self._refresh_due: dict[Freshness, float] = {"hour": 0.0, "second": 0.0}
         self._watcher = asyncio.create_task(self._watch_ledger())
 
     async def close(self) -> None:
@@ -97,9 +108,9 @@ class CatchUp:
                 await asyncio.gather(*map(self.learn_from, members))
                 self._search_due = time.monotonic() + _ASK_LEDGER_AGAIN_AFTER_S
 
-    async def refresh_if_due(self, members: list[Server]) -> None:
+    async def refresh_if_due(self, members: list[Server], freshness: Freshness) -> None:
         """Asks the ledger, or else the members, unless that has just been done."""
-        if time.monotonic() < self._refresh_due:
+        if time.monotonic() < self._refresh_due[freshness]:
             return
         if not self._refreshing or self._refreshing.done():
             self._refreshing = asyncio.create_task(self._refresh(members))
@@ -107,16 +118,24 @@ class CatchUp:
         await asyncio.shield(self._refreshing)
 
     async def _refresh(self, members: list[Server]) -> None:
-        if any(await asyncio.gather(*(self._answers(it.call_once) for it in self._ledgers()))):
-            self._refresh_due = time.monotonic() + _ASK_LEDGER_EVERY_S
-            return
-        await asyncio.gather(*(self._answers(it.call) for it in members))
-        self._refresh_due = time.monotonic() + _UNANSWERED_FOR_S
+        began, due = time.monotonic(), self._refresh_due
+        is_hourly = began >= due["hour"]
+        after = None if is_hourly else self._committees.newest.epoch
+        ledgers = (self._answers(it.call_once, after) for it in self._ledgers())
+        if not (is_answered := any(await asyncio.gather(*ledgers))):
+            await asyncio.gather(*(self._answers(it.call, after) for it in members))
+        now = time.monotonic()
+        pause_s = 0.0 if is_answered else min((now - began) * _PAUSE_PER_WAIT, _UNANSWERED_FOR_S)
+        due["second"] = now + max(pause_s, _BRIEFLY_S)
+        if is_hourly:
+            due["hour"] = now + (_ASK_LEDGER_EVERY_S if is_answered else _UNANSWERED_FOR_S)
 
-    async def _answers(self, call: Callable[..., Awaitable[ClosingsResponse]]) -> bool:
-        """Asks from the pinned epoch on, since only that shows a rival of a proof that is held."""
+    async def _answers(
+        self, call: Callable[..., Awaitable[ClosingsResponse]], after: int | None = None
+    ) -> bool:
+        """By default it asks from the pinned epoch: only that shows a rival of a proof it holds."""
         with suppress(Refusal):
-            await self._ask(call, self._committees.pinned.epoch)
+            await self._ask(call, self._committees.pinned.epoch if after is None else after)
             return True
         return False
 

@@ -92,7 +92,7 @@ class Fates(LedgerCalls):
             raise
         with as_refusal():
             try:
-                absence = await self._from_ledger(self.verifier.absence_proof, response.proof)
+                absence = await self._ledgers_word(self.verifier.absence_proof, response.proof)
             except Invalid as error:
                 if error.code == "premature":
                     return NotYetKnown()

@@ -24,6 +24,7 @@ from ._ledger import (
 )
 from ._members import Members, Options
 from ._restart import Restarts
+from ._retired import Signed, confirm_if_retired, require_present_key
 from ._rpc import Response, Server, as_refusal
 from ._search import LogSearch
 from ._transaction import Transaction
@@ -31,6 +32,7 @@ from ._verifier import Verifier
 from .v1 import common_pb2, ledger_pb2
 
 T = TypeVar("T")
+S = TypeVar("S", bound=Signed)
 
 POLL_S = 0.25
 # How long a follower has to itself, before the contract is asked for a forced proof.
@@ -115,11 +117,20 @@ class LedgerCalls:
         return self.committees
 
     async def verify(self, data: bytes) -> SettlementProof | ForcedProof:
-        """Verifies a `.lksp` or `.lkfp` file, with any closing proofs fetched.
+        """Verifies a `.lksp` or `.lkfp` file, with any new closing proofs fetched first.
 
-        It asks the Ethereum node, if any. A `Refusal` says nothing against the proof.
+        It asks the Ethereum node, if any. The ledger must confirm a proof under a key that it has
+        retired. A `Refusal` says nothing against the proof.
         """
-        return await self._from_anyone(await self._verifier_of(data), data)
+        verify = await self._verifier_of(data)
+        await self._learn_ledger_keys()
+        proof = await self._from_anyone(verify, data)
+        await confirm_if_retired(self.committee, proof, self._served_inclusion)
+        return proof
+
+    async def _learn_ledger_keys(self) -> None:
+        if not self.committee.contract:
+            await self._catch_up.refresh_if_due(self._members.seated(), "second")
 
     async def _verifier_of(self, data: bytes) -> Callable[[bytes], SettlementProof | ForcedProof]:
         expect(data, bytes | bytearray, "the proof", "bytes")
@@ -132,7 +143,13 @@ class LedgerCalls:
     async def _digest(self, claimed: FinalRound) -> bytes | None:
         return await self._node.digest(claimed.round) if self._node else None
 
+    async def _newest_round(self, data: bytes) -> FinalRound:
+        final = await self._verified_round(data)
+        require_present_key(self.committee, final)
+        return final
+
     async def _verified_round(self, data: bytes) -> FinalRound:
+        """For history, which a follower serves as it was first signed."""
         digest = await self._digest(decode(data, FinalRound.read))
         return await self._from_ledger(lambda it: self.verifier.final_round(it, digest), data)
 
@@ -155,9 +172,9 @@ class LedgerCalls:
         )
         with as_refusal():
             proof = (
-                await self._from_ledger(self.verifier.forced_receipt, response.receipt)
+                await self._ledgers_word(self.verifier.forced_receipt, response.receipt)
                 if response.receipt
-                else await self._from_ledger(
+                else await self._ledgers_word(
                     self.verifier.settlement_proof, response.settlement_proof
                 )
             )
@@ -217,6 +234,12 @@ class LedgerCalls:
     async def _from_ledger(self, verify: Callable[[bytes], T], data: bytes) -> T:
         return await self._catch_up.verified(self._ledger, verify, data)
 
+    async def _ledgers_word(self, verify: Callable[[bytes], S], data: bytes) -> S:
+        """The same for what the ledger has signed, which must be by its present key."""
+        answer = await self._from_ledger(verify, data)
+        require_present_key(self.committee, answer)
+        return answer
+
     async def _from_anyone(self, verify: Callable[[bytes], T], data: bytes) -> T:
         return await self._catch_up.verified_by_anyone(self._members.seated(), verify, data)
 
@@ -224,9 +247,9 @@ class LedgerCalls:
         match response.WhichOneof("proof"):
             case "settlement_proof" | "forced_proof":
                 data = response.settlement_proof or response.forced_proof
-                return await self._from_ledger(await self._verifier_of(data), data)
+                return await self._ledgers_word(await self._verifier_of(data), data)
             case "receipt":
-                return await self._from_ledger(self.verifier.forced_receipt, response.receipt)
+                return await self._ledgers_word(self.verifier.forced_receipt, response.receipt)
             case "preconfirmation":
                 data = response.preconfirmation
                 posted = await self._from_ledger(self.verifier.preconfirmation, data)
@@ -251,7 +274,7 @@ class LedgerCalls:
         request = ledger_pb2.LedgerStatusRequest()
         status = await call("Status", request, ledger_pb2.LedgerStatus, self.options.deadline_s)
         with as_refusal():
-            return await self._verified_round(status.final_round) if status.final_round else None
+            return await self._newest_round(status.final_round) if status.final_round else None
 
     async def _header_paths(self, heights: list[int]) -> tuple[FinalRound, list[Path]] | None:
         """A verified round, and paths that are not. None if the first height is not settled."""
@@ -268,7 +291,7 @@ class LedgerCalls:
         with as_refusal():
             fits = 1 <= len(response.header_paths) <= len(heights)
             require(fits, "malformed", "the answer has no path, or too many")
-            final = await self._verified_round(response.final_round)
+            final = await self._newest_round(response.final_round)
             return final, [decode_path(path) for path in response.header_paths]
 
     async def _settled_header(self, height: int) -> CertifiedHeader:

@@ -9,10 +9,9 @@ from contextlib import suppress
 
 from ._arguments import expect
 from ._chain import Header, Preconfirmation
-from ._committee import Committee
 from ._crypto import EntryProof
 from ._encoding import Path, decode
-from ._errors import Invalid, require
+from ._errors import Invalid
 from ._ledger import FinalRound, SettlementProof
 
 HeaderPaths = Callable[[list[int]], Awaitable[tuple[FinalRound, list[Path]] | None]]
@@ -29,7 +28,9 @@ def claim_of(proof: bytes) -> tuple[Header, EntryProof]:
 
 
 async def reanchor(
-    claims: Sequence[tuple[Header, EntryProof]], newest: Committee, header_paths: HeaderPaths
+    claims: Sequence[tuple[Header, EntryProof]],
+    header_paths: HeaderPaths,
+    check_settled: Callable[[Header], Awaitable[None]],
 ) -> list[SettlementProof | None]:
     """`header_paths` gives a verified round, and paths for at least the first height."""
     by_height: dict[int, list[int]] = {}
@@ -39,14 +40,12 @@ async def reanchor(
     proofs: list[SettlementProof | None] = [None] * len(claims)
     while heights and (answer := await header_paths(heights)):
         final, paths = answer
-        is_present = not newest.has_retired_signer(final.signature)
-        require(is_present, "retired_key", "the server's round is signed by a retired key")
         for height, path in zip(heights, paths, strict=False):
             for number in by_height[height]:
                 header, slot = claims[number]
                 with suppress(Invalid):
                     header.check_among(path, final.settled_height, final.settled_root)
-                    header.check(newest, is_settled=True)
+                    await check_settled(header)
                     proofs[number] = SettlementProof.join(final, path, header, slot)
             await asyncio.sleep(0)
         del heights[: len(paths)]

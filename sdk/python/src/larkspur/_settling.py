@@ -7,7 +7,7 @@ from contextlib import suppress
 from functools import partial
 
 from ._arguments import expect, expect_key
-from ._chain import Preconfirmation
+from ._chain import Header, Preconfirmation
 from ._encoding import Path
 from ._errors import Invalid, Refusal, SafetyViolation
 from ._evidence import Claim, Evidence, Opening
@@ -18,6 +18,7 @@ from ._ledger import (
 from ._ledger_calls import LedgerCalls, poll
 from ._reanchor import claim_of, reanchor
 from ._restart import RestartWindow
+from ._retired import confirm_if_retired
 from ._rpc import as_refusal
 from ._verifier import Paid, Verifier, claimed_round
 
@@ -38,15 +39,26 @@ class Settling(LedgerCalls):
         payload: bytes,
         transaction: bytes | None = None,
     ) -> Paid:
-        """`Verifier.payment`, with any closing proofs fetched, and the Ethereum node asked.
+        """`Verifier.payment`, with new closing proofs fetched first, and the Ethereum node asked.
 
-        A pre-confirmation by a retired committee must be recent, or settled. A `Refusal`, or an
-        `Invalid` that `may_need_closing_proofs`, says nothing against the proof.
+        A pre-confirmation by a retired committee must be recent, or settled. The ledger must
+        confirm a proof under a key that it has retired. A `Refusal`, or an `Invalid` that
+        `may_need_closing_proofs`, says nothing against the proof.
         """
-        if not claimed_round(proof):
-            await self._catch_up.refresh_if_due(self._members.seated())
-        paid = await self._verify_own(proof, sender, payload, transaction)
+        if claimed := claimed_round(proof):
+            await self._learn_ledger_keys()
+        else:
+            await self._catch_up.refresh_if_due(self._members.seated(), "hour")
+        verify = partial(
+            self.verifier.payment,
+            sender=sender,
+            payload=payload,
+            transaction=transaction,
+            round_digest=await self._digest(claimed) if claimed else None,
+        )
+        paid = await self._from_anyone(verify, proof)
         if not isinstance(held := paid.proof, Preconfirmation):
+            await confirm_if_retired(self.committee, held, self._served_inclusion)
             return paid
         header = held.certified.header
         is_old = time.time() * 1000 - header.log_time_ms >= _RECENT_MS
@@ -60,20 +72,6 @@ class Settling(LedgerCalls):
         except SafetyViolation as violation:
             raise Invalid("mismatch", "the ledger has settled another log") from violation
         return paid
-
-    async def _verify_own(
-        self, proof: bytes, sender: bytes | None, payload: bytes, transaction: bytes | None
-    ) -> Paid:
-        """The same for a proof that no stranger can have made with retired keys."""
-        claimed = claimed_round(proof)
-        verify = partial(
-            self.verifier.payment,
-            sender=sender,
-            payload=payload,
-            transaction=transaction,
-            round_digest=await self._digest(claimed) if claimed else None,
-        )
-        return await self._from_anyone(verify, proof)
 
     async def wait_settled(self, what: bytes | Preconfirmation) -> SettlementProof:
         """Waits, without limit, until an id or a pre-confirmation is behind the settled head.
@@ -156,10 +154,19 @@ class Settling(LedgerCalls):
         yet. The old files need not verify against the pinned committee.
         """
         claims = [claim_of(each) for each in old]
-        newest = (await self.refresh_committees()).newest
+        await self.refresh_committees()
         return await reanchor(
-            claims, newest, lambda heights: self._header_paths(heights[:_MAX_SETTLE_HEIGHTS])
+            claims,
+            lambda heights: self._header_paths(heights[:_MAX_SETTLE_HEIGHTS]),
+            self._check_settled,
         )
+
+    async def _check_settled(self, header: Header) -> None:
+        """For a header that a path has proved. Its epoch may have begun since the last refresh."""
+        with as_refusal():
+            if header.epoch > self.committees.newest.epoch:
+                await self._catch_up.learn_from(self._ledger)
+            header.check(self.committees.nearest(header.epoch), is_settled=True)
 
     async def _check_unsettled(
         self, held: Preconfirmation, final: FinalRound | None
@@ -203,9 +210,7 @@ class Settling(LedgerCalls):
                 # Either the server has lied, or the committee has.
                 await self._refute(held, Claim(await self._settled_header(header.height)))
                 raise
-            if header.epoch > self.committees.newest.epoch:
-                await self._catch_up.learn_from(self._ledger)
-            header.check(self.committees.nearest(header.epoch), is_settled=True)
+        await self._check_settled(header)
         return None
 
     async def _honoured(self, held: Preconfirmation) -> SettlementProof | None:
