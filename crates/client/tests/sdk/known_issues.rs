@@ -18,13 +18,16 @@ use larkspur_api::v1::{
 };
 use larkspur_client::{Client, Excerpt, Key, Outcome, Senders, Start, Update};
 use larkspur_proof::{ClosingProof, Committees, Height, codec::Codec};
-use tokio::net::TcpListener;
+use tokio::{net::TcpListener, time::timeout};
 use tonic::{Request, Response, Status, service::Routes};
 
 use crate::{
     member::Behaviour,
     stage::{Chain, Stage, eventually, serve},
 };
+
+/// How long a new client waits for the ledger.
+const HEAD_START: Duration = Duration::from_secs(1);
 
 /// Whoever is asked for, it gives this excerpt.
 struct Omitting(Excerpt);
@@ -70,8 +73,9 @@ async fn known_issue_a_follower_can_leave_an_entry_out_of_a_feed_of_chosen_sende
 }
 
 /// A new client with the first committee file, whose members have retired and now certify a log of
-/// their own. The ledger has the closing proof, and answers only once the future is awaited.
-async fn among_retired_members() -> (Stage, Client, impl Future<Output = ()>) {
+/// their own. The ledger has the closing proof, and answers only once the future is awaited. That
+/// ends when the client has learnt the proof, which it must do by itself unless it `is_prompted`.
+async fn among_retired_members(is_prompted: bool) -> (Stage, Client, impl Future<Output = ()>) {
     let mut stage = Stage::new(&[Behaviour::Honest; 4]).await;
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
@@ -90,7 +94,10 @@ async fn among_retired_members() -> (Stage, Client, impl Future<Output = ()>) {
         let router = larkspur_api::server::epochs::router(move || Arc::new(known.clone()));
         tokio::spawn(larkspur_api::server::serve(listener, router, Default::default(), pending()));
         while client.committees().newest().epoch() < 2 {
-            _ = client.refresh_committees().await;
+            if is_prompted {
+                _ = client.refresh_committees().await;
+            }
+            tokio::time::sleep(Duration::from_millis(5)).await;
         }
     })
 }
@@ -98,7 +105,7 @@ async fn among_retired_members() -> (Stage, Client, impl Future<Output = ()>) {
 #[tokio::test]
 #[should_panic(expected = "retired keys confirmed it")]
 async fn known_issue_retired_keys_fool_a_submission_until_the_ledger_has_answered() {
-    let (stage, client, ledger_answers) = among_retired_members().await;
+    let (stage, client, ledger_answers) = among_retired_members(true).await;
     let outcome = eventually(client.submit(stage.transaction(0))).await;
     eventually(ledger_answers).await;
     assert!(!matches!(outcome, Outcome::Confirmed(_)), "retired keys confirmed it");
@@ -107,7 +114,7 @@ async fn known_issue_retired_keys_fool_a_submission_until_the_ledger_has_answere
 #[tokio::test]
 #[should_panic(expected = "the feed gave a batch of retired keys")]
 async fn known_issue_retired_keys_fool_a_feed_until_the_ledger_has_answered() {
-    let (stage, client, ledger_answers) = among_retired_members().await;
+    let (stage, client, ledger_answers) = among_retired_members(true).await;
     stage.chain.certify(&[stage.transaction(0)]);
     let update = eventually(client.follow_headers(Start::Height(Height(1))).next()).await;
     eventually(ledger_answers).await;
@@ -117,7 +124,7 @@ async fn known_issue_retired_keys_fool_a_feed_until_the_ledger_has_answered() {
 #[tokio::test]
 async fn retired_keys_fool_no_call_if_the_ledger_answers_within_a_second() {
     for call in ["submit", "look up", "follow"] {
-        let (stage, client, ledger_answers) = among_retired_members().await;
+        let (stage, client, ledger_answers) = among_retired_members(false).await;
         let (forged, began) = (stage.transaction(0), Instant::now());
         stage.chain.certify(std::slice::from_ref(&forged));
         let is_fooled = async {
@@ -127,16 +134,14 @@ async fn retired_keys_fool_no_call_if_the_ledger_answers_within_a_second() {
                 _ => client.follow_headers(Start::Height(Height(1))).next().await.is_ok(),
             }
         };
-        // Retired members answer at once, so they have had every chance by then.
-        let answers_late = async {
+        let learns = async {
             tokio::time::sleep(Duration::from_millis(300)).await;
-            ledger_answers.await;
-            tokio::time::sleep(Duration::from_secs(1)).await;
+            eventually(ledger_answers).await;
+            began.elapsed()
         };
-        tokio::select! {
-            // On a starved machine, the ledger may really take a second.
-            is_fooled = is_fooled => assert!(!is_fooled || began.elapsed().as_secs() >= 1, "{call}"),
-            () = eventually(answers_late) => assert_eq!(client.committees().newest().epoch(), 2),
-        }
+        // The client waits for a second, and retired members answer at once. So they have had every chance.
+        let (is_fooled, learnt_after) = tokio::join!(timeout(2 * HEAD_START, is_fooled), learns);
+        // Only a starved machine, on which the answer really took that long, is an excuse.
+        assert!(is_fooled != Ok(true) || learnt_after >= HEAD_START, "{call}: {learnt_after:?}");
     }
 }
