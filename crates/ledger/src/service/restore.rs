@@ -56,6 +56,7 @@ impl Service {
         if has_archives {
             sources.learn_committees(&mut known).await;
         }
+        super::own_key::require_not_retired(&config.key, known.newest())?;
         let (backup, archived) = (config.clone(), sources.round);
         let prepare = move || {
             if has_archives {
