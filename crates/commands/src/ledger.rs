@@ -307,8 +307,8 @@ fn advised(error: ServiceError, otherwise: &'static str) -> Failure {
              that with --note-dir"
         }
         ServiceError::KeyNotAccepted(..) => {
-            "start it with its newest key. If this is that key, the directories are an old copy: \
-             run `larkspur ledger restore`"
+            "start it with the key that the newest committee file names, or with the next one: see \
+             docs/operate/keys.md"
         }
         ServiceError::RunsTwice(_) => "stop that one first",
         ServiceError::SurplusSlots(_) => {
