@@ -53,6 +53,11 @@ impl Reader {
         self.0.catalog().owed.iter().map(|run| run.end.0 - run.start.0).sum()
     }
 
+    /// The lowest of them.
+    pub fn first_owed(&self) -> Option<Height> {
+        self.0.catalog().owed.iter().next().map(|run| run.start)
+    }
+
     /// The highest of them below `below`.
     pub fn last_owed_below(&self, below: Height) -> Option<Height> {
         let catalog = self.0.catalog();
