@@ -177,12 +177,9 @@ impl Archiver {
     /// Archives what is left of a chunk, so that the logs which begin in it can be pruned.
     async fn salvage(&self, chunk: Chunk) -> Result<(), Failure> {
         let mut batches = Vec::new();
-        // Without its headers, no reader could find a batch in the object.
-        if self.archive().header(chunk.last()).await.is_ok() {
-            for height in (chunk.first().0..=chunk.last().0).rev().map(Height) {
-                let Ok(batch) = self.batch(height).await else { break };
-                batches.push(batch);
-            }
+        for height in (chunk.first().0..=chunk.last().0).rev().map(Height) {
+            let Ok(batch) = self.batch(height).await else { break };
+            batches.push(batch);
         }
         if !batches.is_empty() {
             self.archive().salvage(chunk, batches).await?;
