@@ -8,18 +8,19 @@ use object_store::ObjectStoreExt;
 use crate::{Archive, Chunk, Error, Fault, Object, error::About, location::create_durably};
 
 /// Records an operator's word that this directory is the archive, and no mount point without its volume.
-/// It makes the directory if that is missing, and keeps a mark that is already there.
+/// It makes the directory if that is missing, and replaces a file that a follower of 0.2.0 has left.
 pub fn mark(directory: &Path) -> io::Result<()> {
     create_durably(&std::path::absolute(directory)?)?;
     let marker = directory.join(Archive::MARKER);
-    match small_file::write(&marker, b"", Writing::NEW) {
-        Err(error) if error.kind() == io::ErrorKind::AlreadyExists => small_file::sync(&marker),
-        written => written,
+    match marker.metadata() {
+        Ok(found) if found.is_file() && found.len() == 0 => small_file::sync(&marker),
+        _ => small_file::write(&marker, b"", Writing::REPLACING),
     }
 }
 
 impl Archive {
-    /// The name of the object that marks it. Its contents do not matter.
+    /// The name of the object that marks it. In a directory only an empty one counts: followers of
+    /// 0.2.0 wrote text there, whether or not the volume was mounted.
     pub const MARKER: &str = "mounted";
 
     /// Whether an operator has marked this directory, or a writer has been in this bucket.
@@ -30,9 +31,18 @@ impl Archive {
         {
             return Ok(true);
         }
+        Ok(self.marker_bytes().await?.is_some_and(|bytes| bytes == 0 || self.directory.is_none()))
+    }
+
+    /// Whether anything has the marker's name, even if it does not count as a mark.
+    pub async fn has_marker(&self) -> Result<bool, Error> {
+        Ok(self.marker_bytes().await?.is_some())
+    }
+
+    async fn marker_bytes(&self) -> Result<Option<u64>, Error> {
         match self.store.head(&Self::MARKER.into()).await.about(Object::Head) {
-            Err(Error { fault: Fault::Missing, .. }) => Ok(false),
-            found => found.map(|_| true),
+            Err(Error { fault: Fault::Missing, .. }) => Ok(None),
+            found => found.map(|it| Some(it.size)),
         }
     }
 

@@ -246,11 +246,14 @@ fn the_run_note_of_4e01fe61_tells_an_old_copy_of_the_ledger() {
 }
 
 #[tokio::test]
-async fn the_mark_that_a_follower_of_4e01fe61_made_still_counts() {
+async fn the_mark_that_a_follower_of_4e01fe61_made_counts_only_once_the_operator_has_replaced_it() {
     let released = Released::unpack("4e01fe61");
     let location = Location::Directory(released.path("archive"));
     let archive = Archive::open(&location, Access::Await, released.known.clone(), |_| None);
     let archive = archive.unwrap();
+    assert!(archive.has_marker().await.unwrap());
+    archive.require_mark().await.unwrap_err();
+    larkspur_archive::mark(&released.path("archive")).unwrap();
     archive.require_mark().await.unwrap();
     fs::remove_file(released.path("archive/mounted")).unwrap();
     archive.require_mark().await.unwrap_err();

@@ -18,10 +18,11 @@ impl Archiver {
         let _turn = self.checking_volume.lock().await;
         let (marker, is_marked) =
             (directory.join(Archive::MARKER), self.archive().is_present().await?);
-        let path = marker.clone();
-        let recall = move |it: &Shared| recall(&it.config.data, &path, is_marked);
-        let was_marked = self.shared.off_thread(recall).await? || *self.is_marked.borrow();
-        if was_marked && !is_marked {
+        // A file from 0.2.0 is no mark. But the follower goes on writing where it is, and nowhere else.
+        let (path, has_marker) = (marker.clone(), is_marked || self.archive().has_marker().await?);
+        let recall = move |it: &Shared| recall(&it.config.data, &path, has_marker);
+        let had_marker = self.shared.off_thread(recall).await?;
+        if (had_marker && !has_marker) || (*self.is_marked.borrow() && !is_marked) {
             return Err(Failure::Unmounted(marker));
         }
         if is_marked && !self.is_marked.send_replace(true) {
