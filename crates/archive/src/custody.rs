@@ -11,10 +11,10 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-use crate::{Archive, Archives, Chunk, pruning::Depth, read::CHUNKS_AHEAD};
+use crate::{Archive, Archives, Chunk, read::CHUNKS_AHEAD};
 
-/// How many chunks are checked at once, without their data.
-const CHECKS_AT_ONCE: usize = 32;
+/// How many chunks a walk has in memory at once.
+const CHECKS_AT_ONCE: usize = 2 * CHUNKS_AHEAD;
 const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(10);
 /// With the stand-in, which has every batch too, a member's vote waits less for an archive that hangs.
 const STAND_IN_ARCHIVE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -57,8 +57,18 @@ impl Custody {
         self.kept
     }
 
+    /// For a caller that lets go of nothing below `height`: checks read no batch before that one.
+    pub fn begin_at(&mut self, height: Height) {
+        let before = Height(height.0.saturating_sub(1));
+        self.kept = match self.kept {
+            Kept::Unknown => Kept::UpTo(before),
+            Kept::UpTo(last) => Kept::UpTo(last.max(before)),
+            Kept::Settled => Kept::Settled,
+        };
+    }
+
     /// Asks the other members of `committee` where their logs begin, and follows the archives from
-    /// there to the first chunk that they lack. If all that is settled is kept, it asks nobody.
+    /// there to the first chunk that they lack intact. If all that is settled is kept, it asks nobody.
     pub async fn check(&mut self, committee: &Committee, me: Option<MemberId>) -> Kept {
         if self.kept == Kept::Settled {
             return Kept::Settled;
@@ -101,9 +111,10 @@ impl Custody {
 
     /// Moves `last` over the next chunks that are archived. Returns whether it has met one that is not.
     async fn walk(&self, last: &mut Option<Height>) -> bool {
-        let first = Chunk::of(last.unwrap_or_default().next());
+        let next = last.unwrap_or_default().next();
+        let first = Chunk::of(next);
         let check = |chunk: Chunk| async move {
-            let is_archived = timeout(self.patience(), self.is_archived(chunk.first(), false));
+            let is_archived = timeout(self.patience(), self.is_archived(next.max(chunk.first())));
             is_archived.await.ok()?.then_some(chunk)
         };
         // One chunk alone at first, as most checks find nothing new.
@@ -124,7 +135,7 @@ impl Custody {
         let mut heights = Vec::from_iter(heads.map(|head| head.certified.header.height));
         heights.sort_unstable_by(|a, b| b.cmp(a));
         let last = *heights.get(self.copies - 1)?;
-        timeout(self.patience(), self.is_archived(last, false)).await.ok()?.then_some(last)
+        timeout(self.patience(), self.is_archived(last)).await.ok()?.then_some(last)
     }
 
     fn patience(&self) -> Duration {
@@ -147,10 +158,15 @@ impl Custody {
         let_go(&oldest, committee.max_faulty())
     }
 
-    /// Waits until a leaver of `committee` may give up its copy of these settled batches. No copy
-    /// of theirs may be left on a member, so it verifies the archives' data too. That holds with the
-    /// stand-in as well, which is restored from them.
-    pub async fn until_kept(&mut self, committee: &Committee, heights: RangeInclusive<Height>) {
+    /// Waits until a leaver of `committee` may give up its copy of these settled batches. It goes by
+    /// its archives with the stand-in as well, which is restored from them. It tells `report` the last
+    /// height of the chunk that it waits for, and 0 once that is there, so that its writer repairs it (X12).
+    pub async fn until_kept(
+        &mut self,
+        committee: &Committee,
+        heights: RangeInclusive<Height>,
+        report: impl Fn(Height),
+    ) {
         let (first, last) = heights.into_inner();
         if self.archives.is_empty() {
             while self.check(committee, None).await.of_settled(last) < last {
@@ -161,33 +177,45 @@ impl Custody {
             }
             return;
         }
-        let this = &*self;
-        let wait = |chunk: Chunk| async move {
-            let mut warned = Instant::now();
-            while !this.is_archived(first.max(chunk.first()), true).await {
+        self.until_archived(first..=last, &report).await;
+        sleep(SECOND_LOOK).await;
+        self.until_archived(first..=last, &report).await;
+    }
+
+    /// Finds each chunk of these heights in turn, and waits for any that is not archived.
+    async fn until_archived(&self, heights: RangeInclusive<Height>, report: &impl Fn(Height)) {
+        let ((mut from, last), mut warned) = (heights.into_inner(), Instant::now());
+        while let Some(lacked) = self.first_unarchived(from, last).await {
+            report(Chunk::of(lacked).last());
+            sleep(PAUSE).await;
+            while !self.is_archived(lacked).await {
                 if is_warning_due(&mut warned) {
-                    let height = chunk.first().0;
+                    let height = Chunk::of(lacked).first().0;
                     tracing::warn!(height, "this member must stay up: its archives lack a chunk");
                 }
                 sleep(PAUSE).await;
             }
-        };
-        let chunks = || stream::iter(Chunk::of(first).0..=Chunk::of(last).0).map(Chunk);
-        chunks().for_each_concurrent(CHUNKS_AHEAD, wait).await;
-        sleep(SECOND_LOOK).await;
-        chunks().for_each_concurrent(CHUNKS_AHEAD, wait).await;
+            report(Height(0));
+            from = Chunk::of(lacked).next().first();
+        }
+    }
+
+    /// Where the first chunk from `from` to `last` that is not archived begins, or `from` if that is later.
+    async fn first_unarchived(&self, from: Height, last: Height) -> Option<Height> {
+        let starts = (Chunk::of(from).0..=Chunk::of(last).0).map(|it| from.max(Chunk(it).first()));
+        let check = |start| async move { (!self.is_archived(start).await).then_some(start) };
+        stream::iter(starts).map(check).buffered(CHUNKS_AHEAD).filter_map(ready).next().await
     }
 
     /// The test by which members prune (X10), from `from` to the end of its chunk.
     /// A certificate stands in for the node's own header.
-    async fn is_archived(&self, from: Height, reads_whole: bool) -> bool {
+    async fn is_archived(&self, from: Height) -> bool {
         let headers = FuturesUnordered::new();
         for archive in self.archives.all.iter() {
             headers.push(archive.verified_header(Chunk::of(from).last()));
         }
-        let depth = Depth { reads_whole, has_pruned: false };
         match headers.filter_map(ready).next().await {
-            Some(last) => self.archives.have(self.copies, (from, &last), depth).await,
+            Some(last) => self.archives.have(self.copies, from, &last).await,
             None => false,
         }
     }

@@ -57,6 +57,8 @@ pub enum Object {
     Batches(Chunk),
     /// A chunk's certified headers. It is written second, and completes the chunk.
     Headers(Chunk),
+    /// One batch of a chunk whose headers are lost (X18).
+    Remnant(Height),
     /// A final round of the ledger.
     Round(Round),
     /// The closing proof of an epoch, which leads a reader to the next committee.
@@ -70,6 +72,7 @@ impl fmt::Display for Object {
         let (kind, number) = match self {
             Self::Batches(chunk) => ("batches", chunk.0),
             Self::Headers(chunk) => ("headers", chunk.0),
+            Self::Remnant(height) => ("remnants", height.0),
             Self::Round(round) => ("rounds", round.0),
             Self::Epoch(epoch) => ("epochs", *epoch),
             Self::Head => return f.write_str("head"),
@@ -96,6 +99,7 @@ impl Object {
         match self {
             Self::Batches(_) => b"LKAB",
             Self::Headers(_) => b"LKAH",
+            Self::Remnant(_) => b"LKAM",
             Self::Round(_) => b"LKAR",
             Self::Epoch(_) => b"LKAE",
             Self::Head => b"LKAT",
@@ -107,6 +111,7 @@ impl Object {
         const MIB: u64 = 1 << 20;
         match self {
             Self::Batches(_) => Chunk::LEN * Batch::MAX_BYTES as u64,
+            Self::Remnant(_) => Batch::MAX_BYTES as u64 + MIB,
             Self::Round(_) => 40 * MIB,
             Self::Headers(_) => 6 * MIB,
             Self::Epoch(_) | Self::Head => MIB,

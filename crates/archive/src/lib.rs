@@ -16,6 +16,7 @@ mod location;
 mod presence;
 mod pruning;
 mod read;
+mod remnants;
 mod verify;
 mod write;
 

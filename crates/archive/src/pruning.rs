@@ -12,7 +12,7 @@ use tokio::{
 };
 
 use crate::{
-    Archive, Archives, Chunk, Error, Object,
+    Archive, Archives, Chunk, Error,
     archives::require_digest,
     layout::{self, Row},
     read::CHUNKS_AHEAD,
@@ -55,15 +55,13 @@ pub enum Keeper {
 }
 
 /// How a node checks its archives.
-pub struct Checks<'a, H, W> {
+pub struct Checks<'a, H> {
     /// They may be none, if no [`Keeper`] will name them.
     pub archives: &'a Archives,
     /// How many of them must have a chunk.
     pub copies: usize,
     /// Gives the node's own header at a height. Until it does, that chunk is not checked.
     pub own_header: H,
-    /// Whether the node verifies a chunk's data and certificates too.
-    pub reads_whole: W,
 }
 
 /// The only way by which a node's log files are deleted.
@@ -110,7 +108,7 @@ impl PruningGate {
     /// Proves the oldest files as they fall due, and so has them deleted.
     pub async fn run<F: Future<Output = Option<Header>>>(
         &self,
-        checks: Checks<'_, impl Fn(Height) -> F, impl Fn(Chunk) -> bool>,
+        checks: Checks<'_, impl Fn(Height) -> F>,
     ) -> Infallible {
         let (mut changes, mut pause) = (self.unneeded.subscribe(), PAUSES[0]);
         loop {
@@ -145,7 +143,7 @@ impl PruningGate {
         &self,
         due: RangeInclusive<Height>,
         Unneeded { settled, keeper, is_urgent, .. }: Unneeded,
-        checks: &Checks<'_, impl Fn(Height) -> F, impl Fn(Chunk) -> bool>,
+        checks: &Checks<'_, impl Fn(Height) -> F>,
     ) -> (Proof, bool) {
         let (first, last) = due.into_inner();
         let (kept, awaited) = match keeper {
@@ -155,9 +153,8 @@ impl PruningGate {
                 // The node no longer serves what any store has pruned, so nobody could archive it again.
                 let starts = self.stores.iter().filter_map(|it| Some(*it.heights()?.start()));
                 let from = starts.fold(first, Height::max);
-                let has_pruned = self.stores.iter().any(Reader::has_pruned);
                 let awaited = self.awaited.borrow().filter(|it| it.last() >= from);
-                checks.last_archived(from..=last, (settled, is_urgent, has_pruned), awaited).await
+                checks.last_archived(from..=last, (settled, is_urgent), awaited).await
             }
         };
         self.awaited.send_replace(awaited);
@@ -166,15 +163,13 @@ impl PruningGate {
     }
 }
 
-impl<F: Future<Output = Option<Header>>, H: Fn(Height) -> F, W: Fn(Chunk) -> bool>
-    Checks<'_, H, W>
-{
+impl<F: Future<Output = Option<Header>>, H: Fn(Height) -> F> Checks<'_, H> {
     /// How far into `heights` enough archives have every chunk, and the chunk after that if they lack it.
     /// It checks nothing else while they lack the one that was `awaited`.
     async fn last_archived(
         &self,
         heights: RangeInclusive<Height>,
-        (settled, is_urgent, has_pruned): (Height, bool, bool),
+        (settled, is_urgent): (Height, bool),
         awaited: Option<Chunk>,
     ) -> (Height, Option<Chunk>) {
         let (first, last) = heights.into_inner();
@@ -184,9 +179,8 @@ impl<F: Future<Output = Option<Header>>, H: Fn(Height) -> F, W: Fn(Chunk) -> boo
                 return None;
             }
             let (last, began) = ((self.own_header)(chunk.last()).await?, Instant::now());
-            let depth = Depth { reads_whole: (self.reads_whole)(chunk), has_pruned };
-            let has = self.archives.have(self.copies, (from, &last), depth).await;
-            if has && depth.reads_whole && !is_urgent {
+            let has = self.archives.have(self.copies, from, &last).await;
+            if has && !is_urgent {
                 let since_ms = (self.own_header)(from).await.map_or(u64::MAX, |it| it.log_time_ms);
                 let span = Duration::from_millis(last.log_time_ms.saturating_sub(since_ms));
                 sleep(rest(began.elapsed(), span)).await;
@@ -223,32 +217,19 @@ fn rest(work: Duration, span: Duration) -> Duration {
     (work * (2 * at_once - 1)).min((span * at_once / 2).saturating_sub(work)).min(MAX_REST)
 }
 
-/// How an archive is checked for a chunk.
-#[derive(Clone, Copy)]
-pub(crate) struct Depth {
-    pub reads_whole: bool,
-    /// The node has pruned up to the first height that is checked, and so has proved its chunk once.
-    pub has_pruned: bool,
-}
-
 impl Archives {
     /// Has each [`Archive::adopt`] the node's committees.
     pub fn adopt(&self, known: &Committees) {
         self.all.iter().for_each(|archive| archive.adopt(known));
     }
 
-    /// Whether `copies` of them have the chunk that ends with `last`, from the height `oldest` on.
-    pub(crate) async fn have(
-        &self,
-        copies: usize,
-        (oldest, last): (Height, &Header),
-        depth: Depth,
-    ) -> bool {
+    /// Whether `copies` of them have the chunk that ends with `last` intact, from the height `oldest` on.
+    pub(crate) async fn have(&self, copies: usize, oldest: Height, last: &Header) -> bool {
         let from = oldest.max(Chunk::of(last.height).first());
         let checks = FuturesUnordered::new();
         for (number, archive) in self.all.iter().enumerate() {
             checks.push(async move {
-                let check = archive.check_chunk(from, last, depth);
+                let check = archive.check_chunk(from, last);
                 let Err(error) = check.await else { return true };
                 tracing::warn!(archive = number, %error, "an archive lacks what is due for pruning");
                 false
@@ -260,50 +241,38 @@ impl Archives {
 
 impl Archive {
     /// It looks for the mark before and after, as a volume may be mounted or unmounted meanwhile.
-    async fn check_chunk(&self, from: Height, last: &Header, depth: Depth) -> Result<(), Error> {
+    async fn check_chunk(&self, from: Height, last: &Header) -> Result<(), Error> {
         self.require_mark().await?;
-        let chunk = Chunk::of(from);
-        match self.check_rows(from, last, depth.reads_whole).await {
-            Ok(rows) => self.check_rounds(&rows).await?,
-            // Whoever has the chunk's first batches has these too. If nobody does, it can never be
-            // written again, and to wait for it would stop pruning for good.
-            Err(Error { object, fault })
-                if depth.has_pruned
-                    && from > chunk.first()
-                    && object == Object::Headers(chunk)
-                    && fault.is_repairable() =>
-            {
-                self.rows(chunk.next()).await?;
-            }
-            Err(error) => return Err(error),
-        }
+        self.check_rounds(&self.check_rows(from, last).await?).await?;
         self.require_mark().await
     }
 
     /// Verifies the batches from `from` to `last`, which is the node's own header at the end of that chunk.
     pub async fn check_batches(&self, from: Height, last: &Header) -> Result<(), Error> {
-        self.check_rows(from, last, true).await.map(drop)
+        self.check_rows(from, last).await.map(drop)
     }
 
     /// Each header names the one before, so the node's own `last` vouches for the whole chunk. Damage
-    /// before `from` is no reason to keep later batches. Returns the rows from there on.
-    async fn check_rows(
-        &self,
-        from: Height,
-        last: &Header,
-        reads_data: bool,
-    ) -> Result<Vec<Row>, Error> {
+    /// before `from` is no reason to keep later batches. Returns the rows from there on, of which
+    /// remnants (X18) have none.
+    async fn check_rows(&self, from: Height, last: &Header) -> Result<Vec<Row>, Error> {
         let (chunk, mut digest) = (Chunk::of(last.height), last.digest());
         let first = layout::row_of(from);
-        let mut rows = self.rows(chunk).await?;
+        let mut rows = match self.rows(chunk).await {
+            Ok(rows) => rows,
+            Err(lost) => {
+                self.require_remnant(from, lost).await?;
+                return self.check_remnants(from, last).await.map(|()| Vec::new());
+            }
+        };
         for row in rows.iter().rev() {
             require_digest(&row.certified.header, digest)?;
             digest = row.certified.header.parent;
         }
         self.check_length(chunk, &rows).await?;
-        if reads_data && first == 0 {
+        if first == 0 {
             self.verified_chunk(chunk).await?;
-        } else if reads_data {
+        } else {
             self.verified_rows(chunk).await?;
             let batches = self.read_bodies(chunk, rows.clone(), first..rows.len()).await?;
             batches.into_iter().try_for_each(|batch| batch.map(drop))?;

@@ -119,7 +119,13 @@ impl Archive {
 
     /// The header at `height`, which is above 0. **Its certificate is not checked.**
     pub async fn header(&self, height: Height) -> Result<Arc<CertifiedHeader>, Error> {
-        Ok(self.rows(Chunk::of(height)).await?.swap_remove(layout::row_of(height)).certified)
+        match self.rows(Chunk::of(height)).await {
+            Ok(mut rows) => Ok(rows.swap_remove(layout::row_of(height)).certified),
+            Err(lost) => {
+                self.require_remnant(height, lost).await?;
+                Ok(self.remnant(height).await?.certified)
+            }
+        }
     }
 
     /// A chunk's headers. **Nothing shows that they are certified.**
@@ -127,7 +133,8 @@ impl Archive {
         Ok(self.rows(chunk).await?.iter().map(|row| row.certified.header.clone()).collect())
     }
 
-    /// If it has only the chunk's bodies, it takes the headers from another archive (X16).
+    /// If the chunk's headers are lost, it reads the remnants (X18), or else its bodies by another
+    /// archive's headers (X16).
     async fn read_rows(
         self,
         chunk: Chunk,
@@ -135,10 +142,20 @@ impl Archive {
     ) -> Result<Vec<Result<Batch, Error>>, Error> {
         let lost = match self.rows(chunk).await {
             Ok(rows) => return self.read_bodies(chunk, rows, selected).await,
-            Err(error) if error.fault.is_repairable() && !self.others.is_empty() => error,
+            Err(error) if error.fault.is_repairable() => error,
             Err(error) => return Err(error),
         };
-        if !self.has(Object::Batches(chunk)).await? {
+        let height = |row: usize| chunk.first().plus(row as u64);
+        let Err(lost) = self.require_remnant(height(selected.start), lost).await else {
+            return Ok(stream::iter(selected)
+                .then(|row| self.remnant(height(row)))
+                .collect()
+                .await);
+        };
+        if !lost.fault.is_repairable()
+            || self.others.is_empty()
+            || !self.has(Object::Batches(chunk)).await?
+        {
             return Err(lost);
         }
         let mut others = FuturesUnordered::from_iter(self.others.iter().map(|it| it.rows(chunk)));
@@ -270,9 +287,12 @@ impl Archive {
     }
 
     /// Reads and verifies the rounds that are absorbed from `from` to the end of its chunk. Without
-    /// those, no ledger can be restored beyond the chunk.
+    /// those, no ledger can be restored beyond the chunk. Nor can it beyond remnants, so they need none.
     pub async fn check_rounds_from(&self, from: Height) -> Result<(), Error> {
-        self.check_rounds(&self.rows(Chunk::of(from)).await?[layout::row_of(from)..]).await
+        match self.rows(Chunk::of(from)).await {
+            Ok(rows) => self.check_rounds(&rows[layout::row_of(from)..]).await,
+            Err(lost) => self.require_remnant(from, lost).await,
+        }
     }
 
     pub(crate) async fn check_rounds(&self, rows: &[Row]) -> Result<(), Error> {

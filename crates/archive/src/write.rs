@@ -139,9 +139,13 @@ impl Archive {
     }
 
     /// For a chunk that nobody has whole: puts these of its batches into its missing or damaged object,
-    /// where readers find them. The object keeps its other bytes, and stays damaged.
+    /// where readers find them. The object keeps its other bytes, and stays damaged. If the chunk's
+    /// headers are lost too, each batch becomes a remnant (X18).
     pub async fn salvage(&self, chunk: Chunk, batches: Vec<Batch>) -> Result<(), Error> {
-        let (object, rows) = (Object::Batches(chunk), self.rows(chunk).await?);
+        let (object, rows) = match self.rows(chunk).await {
+            Err(lost) if lost.fault.is_repairable() => return self.confirm_remnants(batches).await,
+            rows => (Object::Batches(chunk), rows?),
+        };
         let found = match self.framed(object, object.max_bytes()).await {
             Err(Error { fault: Fault::Missing, .. }) => Bytes::new(),
             found => found?,
@@ -170,6 +174,20 @@ impl Archive {
             self.put(&patched, PutMode::Overwrite).await.about(object)?;
             tracing::warn!(%object, "wrote a part of an object of the archive again");
             self.repairs.fetch_add(1, Relaxed);
+        }
+        Ok(())
+    }
+
+    /// Reads each batch's remnant back, after writing it if it is missing or damaged.
+    async fn confirm_remnants(&self, batches: Vec<Batch>) -> Result<(), Error> {
+        for batch in batches {
+            let (ours, height) = (batch.certified.clone(), batch.header().height);
+            let (object, network) = (Object::Remnant(height), self.network());
+            let frame = move |_: &Self| Framed::new(object, network, vec![batch.to_bytes().into()]);
+            let compare = || async {
+                self.compare_certified(object, &self.remnant(height).await?.certified, &ours).await
+            };
+            self.confirm(&self.off_thread(frame).await, compare).await?;
         }
         Ok(())
     }

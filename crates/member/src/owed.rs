@@ -70,9 +70,21 @@ impl Debtor {
         let (log, mut custody) = (self.whole.log(), self.custody.clone());
         loop {
             let settled = self.ledger.kept_round().map_or(Height(0), |it| it.header.settled_height);
-            if log.last_owed_below(settled.next()).is_some() {
-                let kept = custody.check(&self.committee, self.me).await;
-                log.discharge(Height(0)..=kept.of_settled(settled));
+            let first_settled = || log.first_owed().filter(|&first| first <= settled);
+            if let Some(first) = first_settled() {
+                // A check reads the archived batches, which is wasted once all have been fetched.
+                let all_fetched = async {
+                    while first_settled().is_some() {
+                        sleep(LOOK_INTERVAL).await;
+                    }
+                };
+                custody.begin_at(first);
+                tokio::select! {
+                    kept = custody.check(&self.committee, self.me) => {
+                        log.discharge(Height(0)..=kept.of_settled(settled));
+                    }
+                    () = all_fetched => {}
+                }
                 sleep(RETRY_INTERVAL).await;
             }
             sleep(LOOK_INTERVAL).await;

@@ -73,7 +73,7 @@ pub struct Status {
     pub abstaining: bool,
     /// Whether it stands by with a safety state that does not let it sign (R1).
     pub must_recover: bool,
-    /// Whether it cannot join until it, or a quorum, has heard from the ledger (R19).
+    /// Whether it cannot join until it, or 2f+1 other members, have heard from the ledger (R19).
     pub waits_for_ledger: bool,
     /// Whether it and enough others for a quorum are recovering, so that none of them can (R20).
     pub is_quorum_recovering: bool,
@@ -87,6 +87,8 @@ pub struct Status {
     pub stall: Option<String>,
     /// A height of the chunk that its pruning waits for archives to have, or 0.
     pub awaited_height: Height,
+    /// The same for the chunk that it must find archived before it may leave.
+    pub awaited_to_leave: Height,
     /// How many batches the store listed as owed (R23), and the height that it had then reached.
     pub owed_in_store: (u64, Height),
     /// The last batch that the replica has marked as owed. The store may not have it yet.
@@ -128,6 +130,7 @@ impl Status {
             is_disk_full: false,
             stall: None,
             awaited_height: Height(0),
+            awaited_to_leave: Height(0),
             owed_in_store: (0, Height(0)),
             last_owed: Height(0),
             view: 0,
@@ -171,6 +174,12 @@ impl Status {
     /// The round trip to each member, by its number. It is 0 where there is no link, and otherwise at least 1.
     pub(crate) fn round_trips_ms(&self) -> Vec<u64> {
         self.speeds.iter().map(|it| it.round_trip_ms.map_or(0, |ms| ms.max(1))).collect()
+    }
+
+    /// A height of the first chunk that it waits for archives to have, or 0.
+    pub(crate) fn first_awaited(&self) -> Height {
+        let both = [self.awaited_height, self.awaited_to_leave].into_iter();
+        both.filter(|&height| height > Height(0)).min().unwrap_or_default()
     }
 
     /// How many batches it may still owe (R23). Those on their way to the store all count.

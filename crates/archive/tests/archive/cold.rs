@@ -67,8 +67,8 @@ async fn known_issue_a_cold_chunk_keeps_a_leaver_waiting() {
     let archive = in_a_bucket(&Stage::with(&chain).await, &chain).await;
     let committee = chain.fixture.on_chain().committee;
     let mut custody = Custody::new(&committee, [archive].into_iter().collect(), 1);
-    let warm = custody.until_kept(&committee, Height(33)..=Height(64));
+    let warm = custody.until_kept(&committee, Height(33)..=Height(64), drop);
     timeout(Duration::from_secs(90), warm).await.expect("a readable chunk is kept");
-    let cold = custody.until_kept(&committee, Height(1)..=Height(32));
+    let cold = custody.until_kept(&committee, Height(1)..=Height(32), drop);
     timeout(Duration::from_secs(5), cold).await.expect("the leaver waits for a cold chunk");
 }

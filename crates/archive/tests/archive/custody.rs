@@ -74,7 +74,7 @@ async fn a_leaver_is_not_released_by_a_chunk_that_a_store_shows_only_once() {
     let (stage, committee) = (Stage::with(&chain).await, &chain.fixture.committee);
     let archives = Archives::from_iter([stage.archive.clone()]);
     let mut custody = Custody::of_member(committee, archives, 1);
-    let mut kept = pin!(custody.until_kept(committee, Height(1)..=Height(32)));
+    let mut kept = pin!(custody.until_kept(committee, Height(1)..=Height(32), drop));
     let object = Object::Batches(Chunk(0));
     let good = stage.store.peek(object).await;
     let early = timeout(Duration::from_millis(500), &mut kept).await;

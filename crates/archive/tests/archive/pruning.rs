@@ -6,13 +6,12 @@ use larkspur_archive::{
     Access, Archive, Archives, Checks, Chunk, Keeper, Location, Object, PruningGate, Unneeded,
 };
 use larkspur_chain::{Kept, Record, Source, UncertifiedBatch, Write};
-use larkspur_proof::{Height, Round};
+use larkspur_proof::{Batch, Height, Round};
 use larkspur_store::{Options, Store};
 use tokio::time::sleep;
 
 use crate::stage::{Chain, Stage};
 
-/// A node that verifies the data of every chunk.
 struct Node {
     chain: Chain,
     store: Store,
@@ -62,7 +61,7 @@ impl Node {
             self.looks.set(self.looks.get() + 1);
             Some(self.chain.batches[height.0 as usize - 1].header().clone())
         };
-        let checks = Checks { archives, copies: 1, own_header, reads_whole: |_| true };
+        let checks = Checks { archives, copies: 1, own_header };
         tokio::select! {
             // So that `outcome` sees what the gate awaited before it ran.
             biased;
@@ -224,9 +223,31 @@ async fn the_rest_of_a_chunk_stays_unless_the_archive_has_its_headers_or_the_nex
 }
 
 #[tokio::test]
-#[should_panic(expected = "it has pruned what the archive lacks")]
-async fn known_issue_the_rest_of_a_half_pruned_chunk_goes_though_the_archive_has_lost_it() {
+async fn the_rest_of_a_half_pruned_chunk_stays_if_the_archive_has_lost_it() {
     assert_eq!(outcome_after_losing(&[1]).await.0, 49, "it has pruned what the archive lacks");
+}
+
+#[tokio::test]
+async fn a_half_pruned_chunk_goes_once_each_of_its_remnants_is_intact() {
+    let chain = Chain::of(64);
+    let stage = Stage::with(&chain).await;
+    stage.store.poke(Object::Headers(Chunk(1)), None).await;
+    let salvage = async |batches: &[Batch]| stage.archive.salvage(Chunk(1), batches.into()).await;
+    salvage(&chain.batches[49..]).await.unwrap();
+    assert!(!prunes(&stage.archive, &chain, 49).await);
+    assert!(prunes(&stage.archive, &chain, 50).await);
+
+    let remnant = Object::Remnant(Height(60));
+    stage.edit(remnant, |bytes| bytes[100] ^= 1).await;
+    assert!(!prunes(&stage.archive, &chain, 50).await);
+    salvage(&chain.batches[48..]).await.unwrap();
+    assert!(prunes(&stage.archive, &chain, 49).await);
+
+    // The other side of a fork is no copy, and is never replaced.
+    stage.store.poke(remnant, None).await;
+    salvage(&Chain::of(50).fork().grown_to(60).batches[59..]).await.unwrap();
+    assert_eq!(salvage(&chain.batches[48..]).await.unwrap_err().fault.kind(), "rival");
+    assert!(!prunes(&stage.archive, &chain, 49).await);
 }
 
 pub fn in_directory(chain: &Chain, path: &Path) -> Archive {
@@ -244,11 +265,11 @@ async fn a_node_prunes_only_by_a_directory_that_is_marked() {
     larkspur_archive::mark(place.path()).unwrap();
     assert!(prunes(&archive, &chain, 1).await);
 
-    // The marks of earlier releases count, and the command leaves them as they are for their nodes.
+    // Followers of 0.2.0 wrote such files, under a bare mount point too.
     for contents in ["0123456789abcdef 7\n", "upgraded-0123456789abcdef\n"] {
         fs::write(&marker, contents).unwrap();
+        assert!(!prunes(&archive, &chain, 1).await, "it prunes by a follower's mark");
         larkspur_archive::mark(place.path()).unwrap();
-        assert_eq!(fs::read_to_string(&marker).unwrap(), contents);
         assert!(prunes(&archive, &chain, 1).await);
     }
 }

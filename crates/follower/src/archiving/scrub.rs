@@ -10,11 +10,12 @@ use std::{
 use futures::{FutureExt, future::join_all};
 use larkspur_api::v1::{self, ledger_client::LedgerClient, member_client::MemberClient};
 use larkspur_archive::{Chunk, Fault, Object};
-use larkspur_base::peers::dial;
+use larkspur_base::peers::{self, dial};
 use larkspur_proof::{Height, Round};
 use tokio::time::{sleep, timeout};
 
 use super::{Archiver, Failure, chunks::is_rival};
+use crate::config::Upstream;
 
 /// What the scrub reads in one poll interval, which is a second.
 const BYTES_PER_POLL: u64 = 8 << 20;
@@ -82,18 +83,14 @@ impl Archiver {
             for first in self.awaited().await {
                 let mut chunk = first;
                 while Some(chunk) <= written && !progress.awaits_backfill(chunk) {
-                    let (repairs, checked) = (self.archive().repairs(), chunk);
+                    let repairs = self.archive().repairs();
                     self.scrub_one(Item::Chunk(chunk)).await;
                     let lacking = self.archive().check_rounds_from(chunk.first()).await;
                     match lacking.map_err(|error| error.object) {
                         Err(Object::Round(round)) => self.scrub_one(Item::Round(round)).await,
                         _ => chunk = chunk.next(),
                     }
-                    // If the first is lost for good, its node waits for the second (X10).
-                    let is_lost = self.archiving.lost.lock().contains(&Item::Chunk(first));
-                    if self.archive().repairs() == repairs
-                        && !(is_lost && checked == first && chunk > first)
-                    {
+                    if self.archive().repairs() == repairs {
                         break;
                     }
                 }
@@ -101,7 +98,7 @@ impl Archiver {
         }
     }
 
-    /// The chunks that the follower, the ledger and the sources wait for.
+    /// The chunks that the follower, the ledger, the sources and any other members, such as leavers, wait for.
     async fn awaited(&self) -> BTreeSet<Chunk> {
         let of_source = |url: String| async move {
             let mut source = MemberClient::new(dial(url).await.ok()?);
@@ -112,7 +109,10 @@ impl Archiver {
             let mut ledger = LedgerClient::new(dial(url).await.ok()?);
             Some(ledger.status(v1::LedgerStatusRequest {}).await.ok()?.get_ref().awaited_height)
         };
-        let urls = self.shared.sources.read().urls.clone();
+        let mut urls = BTreeSet::from_iter(self.shared.sources.read().urls.clone());
+        if self.shared.config.upstream != Upstream::Ledger {
+            urls.extend(peers::holders(&self.shared.known(), Height(0)));
+        }
         let calls = urls.into_iter().map(|url| of_source(url).boxed()).chain([of_ledger.boxed()]);
         let answers = join_all(Vec::from_iter(calls.map(|it| timeout(STATUS_TIMEOUT, it)))).await;
         answers

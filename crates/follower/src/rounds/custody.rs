@@ -2,7 +2,7 @@
 
 use std::{convert::Infallible, sync::Arc};
 
-use larkspur_archive::{Checks, Custody, Keeper, Unneeded};
+use larkspur_archive::{Archive, Archives, Checks, Custody, Keeper, Unneeded};
 use larkspur_chain::Kept;
 use larkspur_proof::Height;
 use tokio::sync::watch;
@@ -40,8 +40,7 @@ impl Shared {
             // It fails only without a sender.
             _ = changes.changed().await;
             let mut unneeded = *changes.borrow_and_update();
-            // With an archive of its own, the gate waits until each chunk has been read back (X4).
-            if self.config.retention.is_some() && self.archiving.is_none() {
+            if self.config.retention.is_some() && self.archive_to_prune_by().is_none() {
                 let kept = custody.check(self.known().newest(), None).await;
                 unneeded.settled = kept.of_settled(unneeded.settled);
                 unneeded.keeper = Keeper::Others(kept);
@@ -50,13 +49,23 @@ impl Shared {
         }
     }
 
-    /// Prunes what is released. A chunk's data has been read back by then, so the proof looks at the rest.
+    /// The archive from which the gate reads each chunk back (X10): its own, or else on Ethereum the one
+    /// that it reads.
+    fn archive_to_prune_by(&self) -> Option<&Archive> {
+        let has_stand_in = Kept::at_start(&self.config.committee) == Kept::Settled;
+        self.config.archive.as_ref().or(self.config.read_archive.as_ref().filter(|_| !has_stand_in))
+    }
+
+    /// Prunes what is released. A writer first repairs the chunk, and confirms it (X4).
     pub(crate) async fn prune(self: &Arc<Self>) -> Infallible {
+        let archives: &Archives = &self.archive_to_prune_by().into_iter().cloned().collect();
         let own_header = async |height| {
-            self.archiving.as_ref().filter(|it| height <= it.confirmed())?;
+            if self.archiving.as_ref().is_some_and(|it| height > it.confirmed()) {
+                return None;
+            }
+            archives.adopt(&self.known());
             self.off_thread(move |it| Ok(it.reader.header(height)?)).await.ok()?
         };
-        let archives = &self.config.archive.iter().cloned().collect();
-        self.pruning.run(Checks { archives, copies: 1, own_header, reads_whole: |_| false }).await
+        self.pruning.run(Checks { archives, copies: 1, own_header }).await
     }
 }

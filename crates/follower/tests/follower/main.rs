@@ -2,6 +2,7 @@
 
 mod applications;
 mod archive;
+mod archive_last_copies;
 mod archive_losses;
 mod archive_recovery;
 mod archive_start;

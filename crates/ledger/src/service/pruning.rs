@@ -29,7 +29,7 @@ pub struct Pruning {
 }
 
 impl Ledger {
-    /// It never ends. The ledger reads every chunk whole, as members may have pruned theirs long ago.
+    /// It never ends.
     pub(super) fn prune(self: &Arc<Self>, pruning: Option<Pruning>) -> BoxFuture<'static, ()> {
         let Some(Pruning { copies, retention_seconds }) = pruning else { return pending().boxed() };
         let (ledger, gate) = (self.clone(), self.batches.stores.gate());
@@ -43,7 +43,7 @@ impl Ledger {
         };
         let prune = async move {
             let (archives, copies) = (&ledger.archives, copies.get());
-            let prove = gate.run(Checks { archives, copies, own_header, reads_whole: |_| true });
+            let prove = gate.run(Checks { archives, copies, own_header });
             tokio::join!(prove, ledger.release_unneeded(&gate, retention_seconds));
         };
         prune.boxed()

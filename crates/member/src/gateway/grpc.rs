@@ -96,7 +96,7 @@ impl Member for Service {
                 .collect(),
             refusing: status.trouble().map(|code| Refusal::from(code).into()),
             voting: status.voting,
-            awaited_height: status.awaited_height.0,
+            awaited_height: status.first_awaited().0,
             abstaining: status.abstaining,
             owed_batches: status.owed_batches(),
             view: status.view,

@@ -243,7 +243,8 @@ impl Process<'_> {
                 sleep(PAUSE).await;
             }
             let oldest = self.reader.heights().map_or(last_signed, |held| *held.start());
-            self.custody().until_kept(known.newest(), oldest..=last_signed).await;
+            let report = |height| self.status.send_modify(|it| it.awaited_to_leave = height);
+            self.custody().until_kept(known.newest(), oldest..=last_signed, report).await;
         }
     }
 

@@ -22,7 +22,7 @@ use crate::{
 };
 
 /// Ids soon expire, members keep nothing longer than they must, and idle chunks soon fill.
-fn forgetful() -> Options {
+pub fn forgetful() -> Options {
     let settings = vec![Setting::new("retention_seconds", 1), Setting::new("tuning.idle_ms", 100)];
     let mut options = Options { settings, replacements: 1, ..on_ethereum(1) };
     options.parameters.max_lifetime_ms = 10_000;
@@ -30,13 +30,13 @@ fn forgetful() -> Options {
 }
 
 /// A watcher that posts, and has no archive.
-struct Poster {
+pub struct Poster {
     _process: Child,
     address: SocketAddr,
 }
 
 impl Poster {
-    async fn start(stage: &Stage, data: &str) -> Self {
+    pub async fn start(stage: &Stage, data: &str) -> Self {
         let (layout, mut command) = (stage.cluster.layout(), Command::new(BINARY));
         let fixed = "--json watch --committee committee.json --listen 127.0.0.1:0";
         command.args(fixed.split(' ')).args(["--retention-seconds", "1", "--data", data]);
@@ -68,7 +68,7 @@ async fn round_once(stage: &Stage, holds: impl Fn(&RoundHeader) -> bool) -> Roun
 }
 
 /// Waits until every batch so far is below the history bound (R18), by every member's newest batch.
-async fn pass_the_history_bound(stage: &Stage) {
+pub async fn pass_the_history_bound(stage: &Stage) {
     let released_ms = released_at_ms(stage).await + 1_000;
     let closed = round_once(stage, |it| it.closed_ms >= released_ms).await.round;
     let settling = round_once(stage, |it| it.settled_head.round >= closed).await.round;
@@ -80,7 +80,7 @@ async fn pass_the_history_bound(stage: &Stage) {
 }
 
 /// Wipes a member's disk, and gives the first height of its log once it has recovered.
-async fn wipe(stage: &mut Stage, member: MemberId) -> Height {
+pub async fn wipe(stage: &mut Stage, member: MemberId) -> Height {
     stage.hit(Action::Wipe, member).await;
     stage.cluster.wait_until_ready().await.unwrap();
     stage.status_once(member, "votes", |it| it.voting).await.oldest_height

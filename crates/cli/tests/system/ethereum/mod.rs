@@ -13,6 +13,7 @@ mod node;
 mod posting;
 mod providers;
 mod resending;
+mod rot;
 
 use std::time::Duration;
 
