@@ -20,11 +20,10 @@ pub(crate) fn may_help(failure: &Refusal) -> bool {
 /// too. If it cannot be had, the caller reports its original failure, and never that the batch is pruned
 /// or does not exist.
 pub(crate) async fn fetch(host: &dyn Host, height: Height, next: &[Height]) -> Option<Batch> {
-    // A server that is behind needs its link for catching up. But with fewer copies, a member that
-    // has left, or whose committee has stalled, must still give out its log.
-    let is_idle = |code| matches!(code, Code::Stalled | Code::NoSeat);
+    // With the default copies others have the batch whole, so a server that is catching up keeps its
+    // link for that. With fewer, no status is a reason to refuse: every server may have the same one.
     let whole = host.whole_batches().filter(|whole| {
-        host.behind().is_none_or(|code| is_idle(code) && whole.has_fewer_copies(height))
+        whole.has_fewer_copies(height) || host.behind() != Some(Code::CatchingUp)
     })?;
     let published = host.log().head().height;
     let next = next.iter().copied().filter(|&next| next <= published);

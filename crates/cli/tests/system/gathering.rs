@@ -24,7 +24,7 @@ use crate::{
 };
 
 /// Seven members with four copies, and payments that entered at all of them at once.
-async fn start(replacements: usize) -> (Stage, Vec<Preconfirmation>) {
+pub async fn start(replacements: usize) -> (Stage, Vec<Preconfirmation>) {
     let settings = vec!["tuning.bare_parts_from_mbit=0".parse().unwrap()];
     let options =
         Options { copies: Some(4), cuttable: true, replacements, settings, ..committee_of(7) };
@@ -45,15 +45,15 @@ async fn have_all_bare_parts(stage: &Stage) -> bool {
     join_all(stage.everyone().iter().map(bare)).await.iter().all(|count| *count >= Some(2))
 }
 
-fn last_height(paid: &[Preconfirmation]) -> Height {
+pub fn last_height(paid: &[Preconfirmation]) -> Height {
     paid.iter().map(|it| it.header().height).max().unwrap()
 }
 
-fn url(stage: &Stage, member: u8) -> String {
+pub fn url(stage: &Stage, member: u8) -> String {
     stage.cluster.committee().file().members[usize::from(member)].url.clone()
 }
 
-async fn assert_finds(url: &str, paid: &Preconfirmation) {
+pub async fn assert_finds(url: &str, paid: &Preconfirmation) {
     let request = LookupRequest { by: Some(By::Id(paid.id.to_bytes().into())) };
     let ask = async || member_client(url).unwrap().lookup(request.clone()).await;
     let found = within("it has found the payment", once_in_sync(ask)).await.into_inner();

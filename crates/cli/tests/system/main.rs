@@ -19,6 +19,7 @@ mod files;
 mod flood;
 mod followers;
 mod gathering;
+mod giving_out;
 mod keys;
 mod known_issues;
 mod old_ledger;
