@@ -86,13 +86,12 @@ async fn members_prune_only_what_the_archive_has_and_catch_up_from_it_without_th
     refuses(1, "is missing").await;
     fs::write(&object, &good[1..]).unwrap();
     refuses(1, "is damaged: its length").await;
-    // Only the f+1 members whose turn it is read the bytes.
     fs::write(&object, vec![0; good.len()]).unwrap();
-    until_pruned(&stage, [2], first).await;
-    refuses(0, "is damaged: its checksum").await;
-    refuses(1, "is damaged: its checksum").await;
+    for member in 0..3 {
+        refuses(member, "is damaged: its checksum").await;
+    }
     fs::write(&object, good).unwrap();
-    until_pruned(&stage, [0, 1], first).await;
+    until_pruned(&stage, 0..3, first).await;
 
     let reached = stage.till.confirm(1).await[0].header().height;
     stage.hit(Action::Restart, away).await;
