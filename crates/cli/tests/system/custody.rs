@@ -1,9 +1,10 @@
 //! What members and the stand-in keep while an archive is dead, replaced or damaged (X10, X13, X15).
 
-use std::{fs, net::SocketAddr, os::unix::fs::symlink, path::PathBuf};
+use std::{fs, net::SocketAddr, path::PathBuf};
 
+use futures::TryStreamExt;
 use larkspur_api::v1;
-use larkspur_archive::{Chunk, Object};
+use larkspur_archive::{Access, Archive, Chunk, Location, Object};
 use larkspur_harness::{cluster::Options, faults::Action, layout::Setting};
 use larkspur_proof::{Height, MemberId};
 use rustix::{
@@ -229,30 +230,30 @@ async fn a_restore_does_not_prune_a_backup_by_an_archive_that_is_not_marked() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_restarted_member_prunes_on_though_the_archive_has_lost_the_chunk_in_which_it_begins() {
+async fn nodes_prune_on_by_a_new_archive_once_it_has_all_that_they_held() {
     let (mut stage, member) = (Stage::start(options()).await, MemberId(0));
-    let [archive, written, view] = ["archive", "written", "view"].map(|it| path(&stage, it));
-    let _follower = start_archiver(&stage, "written").await;
-    // The members read a view of the archive, which its writer cannot repair.
-    let show_headers_from = |first: Chunk| {
-        fs::create_dir_all(view.join("headers/00000000")).unwrap();
-        let headers = (first.0..1_000).map(|it| Object::Headers(Chunk(it)).to_string());
-        for name in headers.chain(["mounted", "head", "batches", "rounds"].map(String::from)) {
-            symlink(written.join(&name), view.join(name)).unwrap();
-        }
-        fs::rename(&view, &archive).unwrap();
-    };
-    show_headers_from(Chunk(0));
+    let _ledger = restart_ledger_with_archive(&mut stage).await;
+    let mut follower = start_writer(&stage).await;
     let first = fill_files(&stage).await;
-    until_pruned(&stage, [member.0], first).await;
+    until_pruned(&stage, 0..4, first).await;
     old_batch(&stage).await;
+
+    follower.kill().await.unwrap();
+    for lost in ["archive", "follower"] {
+        fs::remove_dir_all(path(&stage, lost)).unwrap();
+    }
     stage.hit(Action::Kill, member).await;
-    fs::remove_dir_all(&archive).unwrap();
     stage.hit(Action::Restart, member).await;
     stage.cluster.wait_until_ready().await.unwrap();
     let oldest = stage.status(member).await.oldest_height;
-    show_headers_from(Chunk::of(Height(oldest.0 - 1)).next());
+    let _follower = start_writer(&stage).await;
     fill_files(&stage).await;
-    until_pruned(&stage, [member.0], oldest).await;
-    stage.finish().await;
+    until_pruned(&stage, 0..4, oldest).await;
+
+    let location = Location::Directory(path(&stage, "archive"));
+    let committee = stage.cluster.committee().clone();
+    let archive = Archive::open(&location, Access::Read, committee, |_| None).unwrap();
+    let pruned = stage.status(member).await.oldest_height.0 - oldest.0;
+    let read = archive.batches(oldest, pruned as u32).try_for_each(async |_| Ok(())).await;
+    read.expect("it has pruned a batch that the archive lacks");
 }
