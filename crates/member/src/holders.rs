@@ -108,7 +108,7 @@ impl Sources {
         };
         let with_stragglers = async {
             let known = &self.epoch.known;
-            if header.epoch == known.newest().epoch() || !self.has_fewer_copies(header.height) {
+            if header.epoch == known.newest().epoch() {
                 return Err(Code::NotFound.into());
             }
             _ = timeout(PARTS_BEFORE_STRAGGLERS, ended.cancelled()).await;

@@ -166,6 +166,12 @@ impl BlockTree {
         self.nodes.get(id)
     }
 
+    /// The blocks that it holds of this height.
+    pub(crate) fn at(&self, height: Height) -> impl Iterator<Item = &Node> {
+        let from = self.nodes.range(BlockId { height, digest: Digest::ZERO }..);
+        from.take_while(move |(id, _)| id.height == height).map(|(_, node)| node)
+    }
+
     /// The state after the root, or after a linked block.
     pub fn state(&self, id: &BlockId) -> Option<&Arc<ChainState>> {
         if *id == self.root.ballot.block { Some(&self.root) } else { self.get(id)?.state.as_ref() }

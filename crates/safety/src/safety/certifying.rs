@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use larkspur_chain::{
-    ChainLink, Checkpoint, Halt, HeldBatch, Load, LogStart, Record, Source, UncertifiedBatch,
+    ChainLink, Checkpoint, Contents, Halt, HeldBatch, Load, LogStart, Record, Source,
+    UncertifiedBatch,
 };
 use larkspur_proof::{ClosingProof, Digest, Height, MemberId, Share};
 
@@ -83,17 +84,34 @@ impl Safety {
         self.has_room_to_write() && (may_claim_ids || !self.log.uncertified().is_empty())
     }
 
+    /// Whether this member may hold the payloads of the batch at this height, and lack only its certificate.
+    pub fn may_have_payloads_at(&self, height: Height) -> bool {
+        let in_tree = self.tree.at(height).map(Node::contents);
+        let earlier = self.earlier_blocks.iter().filter(|it| it.0.height == height).map(|it| it.1);
+        height <= self.log.last().height || in_tree.chain(earlier).any(Contents::is_whole)
+    }
+
+    /// Whether `batch` has the payloads that the log needs of it (R21). That is none if the log has the
+    /// batch already, and only those that the member's own block lacks otherwise.
+    pub fn has_enough_payloads(&self, batch: &HeldBatch) -> bool {
+        let height = batch.header().height;
+        batch.whole().is_some()
+            || self.may_adopt_bare_parts(height)
+            || height <= self.log.last().height
+            || self.with_own_payloads(batch).whole().is_some()
+    }
+
     /// Takes that batch from elsewhere (C5). It returns the batch as this member now holds it, and
     /// what was appended unless the member had already derived the batch itself.
-    /// It panics unless the batch has a [`Self::next_height`], and [`Self::may_adopt`] is true. One with
-    /// bare parts also needs [`Self::may_adopt_bare_parts`].
+    /// It panics unless the batch has a [`Self::next_height`], and [`Self::may_adopt`] and
+    /// [`Self::has_enough_payloads`] are true.
     pub fn adopt(
         &mut self,
         batch: Verified<HeldBatch>,
     ) -> Result<(HeldBatch, Option<Appended>), Halt> {
         let height = batch.header().height;
         assert!(self.may_adopt() && height == self.next_height(&LogStart::At(height)));
-        assert!(batch.whole().is_some() || self.may_adopt_bare_parts(height));
+        assert!(self.has_enough_payloads(&batch));
         self.unless_halted(|safety| safety.adopt_next(&batch))
     }
 
@@ -168,3 +186,6 @@ impl Safety {
         self.tree.forget_below(self.kept_blocks.on_certified(height, block, batch));
     }
 }
+
+#[cfg(test)]
+mod tests;

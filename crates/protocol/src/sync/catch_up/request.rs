@@ -42,6 +42,8 @@ pub struct Request {
     pub failed: MemberSet,
     /// Whether any peer has been told that bare parts will do.
     pub bare_parts: bool,
+    /// Whether this peer has been told so because the member seems to have the next batch's payloads.
+    pub for_certificate: bool,
 }
 
 impl Request {
