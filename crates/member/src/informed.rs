@@ -15,13 +15,13 @@ use crate::{Status, input::Input};
 const NOTABLE_WAIT: Duration = Duration::from_secs(1);
 const WARNING_INTERVAL: Duration = Duration::from_secs(30);
 
-/// Is set once the member has heard from the ledger, or from a quorum that has, and lasts as long as
+/// Is set once the member has heard from the ledger, or from 2f+1 others that have, and lasts as long as
 /// its process. Until then it joins no committee. Clones share their state.
 #[derive(Clone, Debug, Default)]
 pub struct Informed(CancellationToken);
 
 impl Informed {
-    /// A caller that does this vouches that no more than f members are on old disks.
+    /// A caller that does this vouches that no member is on an old disk.
     pub fn set(&self) {
         self.0.cancel();
     }
@@ -37,8 +37,9 @@ impl Informed {
         while timeout(wait, self.0.cancelled()).await.is_err() {
             tracing::warn!(
                 "waiting for the ledger: too few members within reach have heard from an up-to-date \
-                 ledger since their starts, so a quorum's disks may be old. Start the ledger, or let it \
-                 catch up. If no disk was restored from a copy, send SIGUSR1 to each member that waits"
+                 ledger since their starts, so nothing shows that this disk is current. Start the \
+                 ledger, let it catch up, or bring back the missing members. As a last resort, and only \
+                 if no disk was restored from a copy, send SIGUSR1 to each member that waits"
             );
             status.send_modify(|status| status.waits_for_ledger = true);
             wait = WARNING_INTERVAL;
