@@ -28,7 +28,7 @@ impl Trees {
         Self(reader.0.clone())
     }
 
-    /// Stores the tree of a batch, in place of any earlier copy. Batches may come in any order. One
+    /// Stores the tree of a batch, unless it is stored and intact. Batches may come in any order. One
     /// that the store does not have is left out.
     pub fn add(&self, batch: &Batch) -> Result<(), Error> {
         self.add_held(&batch.clone().into())
@@ -96,25 +96,19 @@ impl Trees {
             last.take().filter(|it| it.indexes().contains(&index)).or_else(|| self.subtree(index));
         match last.as_ref().and_then(|subtree| subtree.entry(&self.0, index)) {
             Some(found) => Ok(Some(found)),
-            None => self.entry_from_batch(index, last.take()),
+            None => {
+                *last = None;
+                self.entry_from_batch(index)
+            }
         }
     }
 
-    /// Reads the whole batch, which marks it for repair if it is damaged. It stores the tree again,
-    /// unless that would only repeat the subtree that has just `failed`.
-    fn entry_from_batch(
-        &self,
-        index: u64,
-        failed: Option<Subtree>,
-    ) -> Result<Option<ProvedEntry>, Error> {
+    /// Reads the whole batch, which marks it for repair if it is damaged, and stores its tree again.
+    fn entry_from_batch(&self, index: u64) -> Result<Option<ProvedEntry>, Error> {
         let Some(height) = self.reader().height_of_index(index)? else { return Ok(None) };
         let Some(batch) = self.reader().batch(height)? else { return Ok(None) };
-        if let Ok(Some(locations)) = Locations::of(&self.0, &batch)
-            && failed.is_none_or(|it| it.blob != locations.blob)
-        {
-            // A disk that takes no trees is reported by whoever adds the new ones.
-            _ = files::write(&self.0, &batch.clone().into(), &locations);
-        }
+        // A disk that takes no trees is reported by whoever adds the new ones.
+        _ = self.add(&batch);
         Ok(ProvedEntry::with_index(&batch, index))
     }
 

@@ -81,7 +81,9 @@ impl Subtree {
     /// The subtree of `batch` that has the entry with this running index.
     pub fn of(batch: &HeldBatch, index: u64) -> Self {
         let nth = (index - batch.header().first_index) as usize / LEAVES;
-        StoredSubtree::of(batch, &Locations::default(), nth).into()
+        let first_index = batch.header().first_index + (nth * LEAVES) as u64;
+        let stored = StoredSubtree::of(batch, &Locations::default(), nth);
+        stored.into_subtree(batch.certified().clone(), first_index)
     }
 
     /// The running indexes of its entries.
@@ -112,35 +114,29 @@ impl Subtree {
     }
 }
 
-/// A [`Subtree`] as it is on disk.
+/// A [`Subtree`] as it is on disk, after its first running index and its certified header.
 pub(super) struct StoredSubtree {
-    first_index: u64,
-    certified: Arc<CertifiedHeader>,
     above: Path,
     leaves: Vec<Digest>,
     blob: Blob,
     locations: Vec<Location>,
 }
 
-codec_of_fields!(StoredSubtree { first_index, certified, above, leaves, blob, locations });
+codec_of_fields!(StoredSubtree { above, leaves, blob, locations });
 
 impl StoredSubtree {
     pub(super) fn of(batch: &HeldBatch, locations: &Locations, nth: usize) -> Self {
         let (tree, skipped) = (batch.tree(), nth * LEAVES);
         Self {
-            first_index: batch.header().first_index + skipped as u64,
-            certified: batch.certified().clone(),
             above: tree.path_from(LEVELS, nth),
             leaves: tree.leaves().iter().skip(skipped).take(LEAVES).copied().collect(),
             blob: locations.blob,
             locations: locations.each.iter().skip(skipped).take(LEAVES).copied().collect(),
         }
     }
-}
 
-impl From<StoredSubtree> for Subtree {
-    fn from(stored: StoredSubtree) -> Self {
-        let StoredSubtree { first_index, certified, above, leaves, blob, locations } = stored;
-        Self { certified, first_index, below: Tree::new(leaves), above, blob, locations }
+    pub(super) fn into_subtree(self, certified: Arc<CertifiedHeader>, first_index: u64) -> Subtree {
+        let Self { above, leaves, blob, locations } = self;
+        Subtree { certified, first_index, below: Tree::new(leaves), above, blob, locations }
     }
 }

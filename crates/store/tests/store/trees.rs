@@ -3,7 +3,7 @@
 use std::fs;
 
 use larkspur_chain::IdIndex;
-use larkspur_proof::{Batch, Height, Position, Round};
+use larkspur_proof::{Batch, Height, Position, Round, codec::Codec};
 use larkspur_store::{ProvedEntry, Store, Trees};
 
 use crate::support::{CHAIN, Disk, FIXTURE, append, edit, repair, transaction, wait_until};
@@ -154,4 +154,36 @@ fn a_batch_may_span_two_files_and_a_file_goes_with_its_last_batch() {
     store.reader.prune_unproved(Height(12), 6_000, 6_000);
     wait_until(|| disk.files(".trees").len() == 1);
     assert_eq!((proved(&trees, &batches[1]), proved(&trees, &batches[6])), (0, 70));
+}
+
+fn tree_bytes(disk: &Disk) -> u64 {
+    disk.files(".trees").iter().map(|path| fs::metadata(path).unwrap().len()).sum()
+}
+
+/// Such a certificate has over 10 kB. The file's table of pointers takes 1 MiB.
+#[test]
+fn an_ml_dsa_tree_is_written_once_and_has_its_certificate_once() {
+    let mut log = FIXTURE.with_ml_dsa().log();
+    let batch = log.append(1, (0..1_000).map(|salt| transaction(salt, 1_000)).collect());
+    let disk = Disk::with(std::slice::from_ref(&batch));
+    let store = disk.open();
+    let trees = with_trees(&store, std::slice::from_ref(&batch));
+    let written = tree_bytes(&disk);
+    (0..1_000).step_by(50).for_each(|entry| assert_found(&trees, &batch, entry));
+    assert_eq!(tree_bytes(&disk), written, "look-ups have written");
+    assert_eq!(proved(&trees, &batch), 1_000);
+    let expected = (1 << 20) + 57 * 1_000 + batch.certified.to_bytes().len() as u64;
+    assert!(written <= expected, "{written} bytes");
+}
+
+/// Look-ups that all found a tree missing each go on to add it.
+#[test]
+fn a_tree_that_is_stored_is_not_added_again() {
+    let batches = batches([200]);
+    let disk = Disk::with(&batches);
+    let store = disk.open();
+    with_trees(&store, &batches);
+    let written = tree_bytes(&disk);
+    with_trees(&store, &batches);
+    assert_eq!(tree_bytes(&disk), written);
 }
