@@ -29,7 +29,10 @@ impl Reader {
         let mut contents = saved.contents.lock().expect(NO_PANIC);
         *contents = file.into();
         saved.bytes.store(file.len() as u64, SeqCst);
-        lacking(&self.0.directory, file).try_for_each(|it| it.replace(&it.named(FILE_NAME), file))
+        let directory = &self.0.directory;
+        directory.with_reserve(|| {
+            lacking(directory, file).try_for_each(|it| it.replace(&it.named(FILE_NAME), file))
+        })
     }
 }
 

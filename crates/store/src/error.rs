@@ -11,6 +11,11 @@ use rustix::io::Errno;
 
 pub(crate) const NO_PANIC: &str = "no thread panics while it holds a lock";
 
+/// For a start that has found no room, even with the reserve and the trees (W32).
+const MAKE_ROOM: &str = ". A start needs 8 MiB: grow the disk, or delete another program's files. Of \
+    a node's own, it is safe to delete only `set-aside`, a follower's `senders`, and the ledger's \
+    `recent` while its other directory is whole";
+
 /// Bytes that were once synced are wrong or gone. The rest of the store is still usable.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the data is damaged: {}: {what}", path.display())]
@@ -122,7 +127,7 @@ pub enum OpenError {
         free: u64,
     },
     /// The disk failed or is full.
-    #[error(transparent)]
+    #[error("{0}{advice}", advice = if matches!(.0, Error::Full(_)) { MAKE_ROOM } else { "" })]
     Disk(Error),
 }
 

@@ -23,6 +23,8 @@ pub struct Options {
     pub scrub_bytes_per_s: u32,
     /// What the owner needs of the newest certified batch in order to carry on from it.
     pub resumes_from: ResumesFrom,
+    /// The free space by which it judges its [`crate::Room`]. With 0 it keeps no reserve.
+    pub min_free_bytes: u64,
 }
 
 /// A start drops certified batches from the end of the log until it finds one with this intact.
@@ -48,6 +50,7 @@ impl Default for Options {
             // Half of what a member writes at peak load.
             scrub_bytes_per_s: 8 << 20,
             resumes_from: ResumesFrom::Batch,
+            min_free_bytes: 0,
         }
     }
 }

@@ -12,6 +12,7 @@ use crate::{
     catalog,
     error::{Error, NO_PANIC},
     reader::Reader,
+    space::Room,
     writer::Head,
 };
 
@@ -25,7 +26,8 @@ pub struct Completer {
 
 impl Completer {
     /// Durably stores the parts of `batch` that are bare here (W27), and takes it off the list of owed
-    /// batches. The safety state stays as it is.
+    /// batches. The safety state stays as it is. While the disk is short of room, it fails and writes
+    /// nothing (W32).
     pub fn complete(&self, batch: &Batch) -> Result<(), Error> {
         let height = batch.header().height;
         let (Some(head), Some(own)) = (self.head.upgrade(), self.reader.header(height)?) else {
@@ -38,6 +40,10 @@ impl Completer {
         let mut lacking = PartialBatch::whole(batch);
         lacking.retain(|number| held.binary_search(&number).is_err());
         if batch.entries.parts().is_some_and(|all| held.len() < all.len()) {
+            let directory = &self.reader.0.directory;
+            if directory.room_after(batch.data_bytes() as u64) <= Room::Short {
+                return Err(Error::Full(directory.named("")));
+            }
             let append = |head: &mut Head| head.append_records(&[Record::Parts(lacking)], None);
             head.lock().expect(NO_PANIC).unless_failed(append)?;
         }

@@ -48,8 +48,7 @@ pub(super) fn read(shared: &Shared, indexes: &[u64]) -> Result<Vec<Subtree>, Ref
     }
     if let Some(&index) = indexes.first().filter(|_| subtrees.is_empty()) {
         let batch = shared.log.batch_with_index(index)?;
-        // The thread above reports a disk that takes no trees.
-        _ = shared.trees.add_held(&batch);
+        shared.trees.add_for_look_up(&batch);
         subtrees.push(Subtree::of(&batch, index));
     }
     Ok(subtrees)

@@ -16,7 +16,10 @@ pub(crate) use location::RecentSpans;
 pub use subtree::{ProvedEntry, Subtree};
 
 use self::location::Locations;
-use crate::{error::Error, log::Log, reader::Reader, record::BatchInfo};
+use crate::{error::Error, log::Log, reader::Reader, record::BatchInfo, space::Room};
+
+/// About what a tree takes.
+const BYTES_AN_ENTRY: u64 = 57;
 
 /// The trees in a store's directory.
 #[derive(Clone)]
@@ -29,7 +32,7 @@ impl Trees {
     }
 
     /// Stores the tree of a batch, unless it is stored and intact. Batches may come in any order. One
-    /// that the store does not have is left out.
+    /// that the store does not have is left out, and so is any while the disk is short of room (W32).
     pub fn add(&self, batch: &Batch) -> Result<(), Error> {
         self.add_held(&batch.clone().into())
     }
@@ -37,6 +40,20 @@ impl Trees {
     /// The same for a batch that may have bare parts. The tree of such a one proves positions, but does not
     /// say where any transaction is.
     pub fn add_held(&self, batch: &HeldBatch) -> Result<(), Error> {
+        self.add_unless(Room::Short, batch)
+    }
+
+    /// The same for a look-up that found no tree. Readers must not be able to bring a disk to its minimum.
+    pub fn add_for_look_up(&self, batch: &HeldBatch) {
+        // A disk that takes no trees is reported by whoever adds the new ones.
+        _ = self.add_unless(Room::Filling, batch);
+    }
+
+    fn add_unless(&self, too_little: Room, batch: &HeldBatch) -> Result<(), Error> {
+        let bytes = u64::from(batch.header().count) * BYTES_AN_ENTRY;
+        if self.0.directory.own_room_after(bytes) <= too_little {
+            return Ok(());
+        }
         let locations = match batch.whole() {
             Some(whole) => Locations::of(&self.0, whole)?,
             None => self.0.catalog().holds(batch.header().height).then(Locations::default),
@@ -107,8 +124,7 @@ impl Trees {
     fn entry_from_batch(&self, index: u64) -> Result<Option<ProvedEntry>, Error> {
         let Some(height) = self.reader().height_of_index(index)? else { return Ok(None) };
         let Some(batch) = self.reader().batch(height)? else { return Ok(None) };
-        // A disk that takes no trees is reported by whoever adds the new ones.
-        _ = self.add(&batch);
+        self.add_for_look_up(&batch.clone().into());
         Ok(ProvedEntry::with_index(&batch, index))
     }
 

@@ -17,6 +17,7 @@ mod presence;
 mod pruning;
 mod safety;
 mod safety_faults;
+mod space;
 mod support;
 mod trees;
 mod version_7;

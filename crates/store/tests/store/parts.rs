@@ -442,6 +442,19 @@ fn owed_batches_are_listed_once_certified_and_again_after_every_restart() {
 }
 
 #[test]
+fn an_owed_batch_is_not_stored_below_the_minimum_and_the_log_goes_on() {
+    let disk = Disk::new();
+    let mut store =
+        open_with(&disk, None, Options { min_free_bytes: u64::MAX, ..member_options() });
+    let mut owed = partial(&PARTED[0], 0b010);
+    owed.mark_owed();
+    store.writer.commit(&write(vec![Record::partial(&owed), certificate(&PARTED[0])])).unwrap();
+    assert!(matches!(store.writer.completer().complete(&PARTED[0]), Err(Error::Full(_))));
+    assert_eq!(store.reader.owed_batches(), 1);
+    store.writer.commit(&write(vec![Record::partial(&partial(&PARTED[1], ALL))])).unwrap();
+}
+
+#[test]
 fn completing_a_batch_stores_its_bare_parts_and_leaves_the_safety_state() {
     let disk = Disk::new();
     let (mut store, mut owed) = (open(&disk), partial(&PARTED[0], 0b010));
