@@ -1,16 +1,24 @@
-//! For tests: reads that fail for a while, though the bytes on the disk are intact.
+//! For tests: reads that fail for a while, small disks, and stores of another version.
 
 use std::{
-    fs::File,
-    io,
+    env,
+    fs::{self, File},
+    io::{self, Write},
     ops::Range,
     path::{Path, PathBuf},
+    process::Command,
     sync::Mutex,
+    thread,
 };
 
 use rustix::io::Errno;
 
-use crate::error::NO_PANIC;
+use crate::{
+    checksum::{seal, unseal},
+    directory::MANIFESTS,
+    error::NO_PANIC,
+    manifest::{MAGIC, VERSION},
+};
 
 static FAULTS: Mutex<Vec<Fault>> = Mutex::new(Vec::new());
 
@@ -76,4 +84,47 @@ pub(crate) fn count_read(path: &Path) -> io::Result<()> {
         }
     }
     Ok(())
+}
+
+/// Runs the calling test again in a process that has a file system of its own, with these `limits`,
+/// and returns where that is. It returns `None` to the first process. Not every host allows this.
+/// There the test fails if `CI` is set, and otherwise passes with a warning.
+pub fn small_disk(limits: &str) -> Option<PathBuf> {
+    if let Some(disk) = env::var_os("SMALL_DISK") {
+        return Some(disk.into());
+    }
+    let disk = tempfile::tempdir().expect("a test has a temporary directory");
+    let on_it = || {
+        let script = format!("mount -t tmpfs -o {limits} small \"$SMALL_DISK\" && exec \"$@\"");
+        let mut command = Command::new("unshare");
+        command.args(["-rm", "sh", "-c", &script, "-"]).env("SMALL_DISK", disk.path());
+        command
+    };
+    if on_it().arg("true").status().is_ok_and(|it| it.success()) {
+        let name = thread::current().name().expect("a test's thread has its name").to_owned();
+        let tests = env::current_exe().expect("a test is a program");
+        assert!(on_it().arg(tests).args(["--exact", &name]).status().is_ok_and(|it| it.success()));
+    } else {
+        let warning = "NOTHING WAS TESTED: this host refuses a mount under `unshare -rm`";
+        assert!(env::var_os("CI").is_none(), "{warning}");
+        // The harness would hide what `eprintln!` prints.
+        _ = io::stderr().write_all(format!("{warning}\n").as_bytes());
+    }
+    None
+}
+
+/// Gives every block that is left on a [`small_disk`] to its file `ballast`.
+pub fn fill(disk: &Path) {
+    let ballast = File::options().append(true).create(true).open(disk.join("ballast"));
+    let mut ballast = ballast.expect("the disk has an inode");
+    while ballast.write_all(&[1; 4096]).is_ok() {}
+}
+
+/// Makes the store in `dir` look as if the next version had written it.
+pub fn set_later_version(dir: &Path) -> io::Result<()> {
+    MANIFESTS.map(|name| dir.join(name)).iter().try_for_each(|path| {
+        let mut contents = unseal(&fs::read(path)?).ok_or(io::ErrorKind::InvalidData)?.to_vec();
+        contents[MAGIC.len()] = VERSION + 1;
+        fs::write(path, seal(contents))
+    })
 }

@@ -13,7 +13,7 @@ use larkspur_proof::{Batch, Committee, Height, MemberId};
 use larkspur_store::{OpenError, Options, Store, fixtures::FailingReads};
 
 use crate::{
-    mirror::{fetch, small_mirror, snapshot},
+    mirror::{fetch, snapshot},
     support::*,
 };
 
@@ -295,7 +295,7 @@ fn a_record_inside_a_damaged_body_is_not_imported() {
 
 #[test]
 fn a_mirror_without_room_for_the_log_is_refused_and_stays_as_the_release_left_it() {
-    let Some(mirror) = small_mirror("size=3m") else { return };
+    let Some(mirror) = larkspur_store::fixtures::small_disk("size=3m") else { return };
     put(&RELEASED.mirror, &mirror);
     let data = disk_of(&RELEASED.data);
     let refusal = open(&data, &mirror).map(drop).unwrap_err();

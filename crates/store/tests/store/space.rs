@@ -1,30 +1,20 @@
 //! A store on a disk that is short of room, or at its last block (W32).
 
-use std::{
-    fs::{self, File},
-    io::Write as _,
-    path::Path,
-};
+use std::{fs, path::Path};
 
 use larkspur_chain::IdIndex;
 use larkspur_proof::{Batch, Height};
-use larkspur_store::{OpenError, Options, ProvedEntry, Room, Store, Trees};
-
-use crate::{
-    mirror::small_mirror,
-    support::{CHAIN, Disk, FIXTURE, append, options, wait_until},
+use larkspur_store::{
+    OpenError, Options, ProvedEntry, Room, Store, Trees,
+    fixtures::{fill, small_disk},
 };
+
+use crate::support::{CHAIN, Disk, FIXTURE, append, options, wait_until};
 
 const MINIMUM: u64 = 16 << 20;
 
 fn open(dir: &Path, min_free_bytes: u64) -> Result<Store, OpenError> {
     Store::open(dir, FIXTURE.committee.clone(), Options { min_free_bytes, ..options() })
-}
-
-/// Takes every block that is left on the disk.
-fn fill(disk: &Path) {
-    let mut ballast = File::options().append(true).create(true).open(disk.join("ballast")).unwrap();
-    while ballast.write_all(&[1; 4096]).is_ok() {}
 }
 
 fn count(dir: &Path, suffix: &str) -> usize {
@@ -40,7 +30,7 @@ fn assert_has(store: &Store, batches: &[Batch]) {
 
 #[test]
 fn a_store_starts_and_prunes_on_a_disk_that_is_at_its_last_block() {
-    let Some(disk) = small_mirror("size=48m") else { return };
+    let Some(disk) = small_disk("size=48m") else { return };
     let dir = disk.join("data");
     append(&mut open(&dir, MINIMUM).unwrap(), &CHAIN);
     for _ in 0..3 {
@@ -65,7 +55,7 @@ fn a_store_starts_and_prunes_on_a_disk_that_is_at_its_last_block() {
 /// No release up to 0.3.0 kept a reserve.
 #[test]
 fn a_full_disk_without_a_reserve_gives_up_its_trees_or_says_what_may_be_deleted() {
-    let Some(disk) = small_mirror("size=8m") else { return };
+    let Some(disk) = small_disk("size=8m") else { return };
     let (dir, mut store) = (disk.join("data"), open(&disk.join("data"), 0).unwrap());
     let mut log = FIXTURE.log();
     let transactions = (0..4_000).map(|salt| crate::support::transaction(salt, 1_000));
@@ -99,7 +89,7 @@ fn no_tree_is_written_below_the_minimum() {
 
 #[test]
 fn look_ups_store_no_tree_on_a_disk_that_is_filling_and_trees_go_first_once_it_is_full() {
-    let Some(disk) = small_mirror("size=36m") else { return };
+    let Some(disk) = small_disk("size=36m") else { return };
     let dir = disk.join("data");
     let mut store = open(&dir, MINIMUM).unwrap();
     append(&mut store, &CHAIN);
