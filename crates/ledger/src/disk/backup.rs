@@ -33,7 +33,7 @@ pub(crate) fn mend_backup(
     let committee = known.pinned();
     let key = committee.file().ledger.key().ok_or(DiskError::NotTheLedger)?;
     let ledger = validity::check(dirs, key)?;
-    let stores = find_stores(dirs, committee)?;
+    let stores = find_stores(dirs, committee, 0)?;
     let points = [commit_point(&stores[0], ledger)?, commit_point(&stores[1], ledger)?];
     let open = |kind| Mirror::open(dirs, Label { ledger, kind }).map(Arc::new);
     let (headers, rounds) =

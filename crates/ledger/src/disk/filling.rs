@@ -5,6 +5,7 @@
 
 use std::{
     cell::Cell,
+    collections::HashSet,
     path::PathBuf,
     sync::{
         Arc, Mutex,
@@ -15,8 +16,8 @@ use std::{
 
 use bytes::Bytes;
 use larkspur_chain::Write;
-use larkspur_proof::{Batch, Height};
-use larkspur_store::Writer;
+use larkspur_proof::{Batch, Digest, Header, Height};
+use larkspur_store::{Room, Writer};
 
 use super::{
     Batches, DiskError,
@@ -112,6 +113,10 @@ pub(super) struct Filler {
     /// The unsettled batches of the start that are yet to be copied: after one height, up to another.
     unsettled: (Height, Height),
     recent: Recent,
+    /// The files that earlier starts have left in `recent/`, and that it has yet to read.
+    earlier_files: Vec<PathBuf>,
+    /// The digests of the headers in those that it has read.
+    copied_earlier: HashSet<Digest>,
     /// The last height whose ids it has added.
     indexed: Cell<Height>,
     /// Where the store ended when `recent/` was last searched.
@@ -136,7 +141,20 @@ impl Filler {
         copy.lag.lacks_unsettled.store(unsettled.0 < unsettled.1, SeqCst);
         tracing::warn!(dir = %dir.display(), "copying the other batches while the ledger serves");
         let (recent, indexed) = (Recent::new(&dir), Cell::default());
-        Self { recent, indexed, searched_at: None, writers, stores, behind, dir, unsettled }
+        let earlier_files = recent::files(&dir).unwrap_or_default().into_iter();
+        let earlier_files = earlier_files.filter(|it| it.0 > unsettled.0).map(|it| it.1).collect();
+        Self {
+            recent,
+            earlier_files,
+            copied_earlier: HashSet::new(),
+            indexed,
+            searched_at: None,
+            writers,
+            stores,
+            behind,
+            dir,
+            unsettled,
+        }
     }
 
     /// Returns whether the store has caught up. After a failure it may be called again.
@@ -144,21 +162,32 @@ impl Filler {
         let (stores, (copied, last)) = (self.stores.clone(), self.unsettled);
         let (copy, source) = (&stores.0[self.behind], &stores.0[1 - self.behind]);
         if copied < last {
-            let group = self.read(copied, last)?;
+            if let Some(path) = self.earlier_files.pop() {
+                // What cannot be read is copied again.
+                let headers = recent::headers_in(&path).unwrap_or_default();
+                self.copied_earlier.extend(headers.iter().map(Header::digest));
+                return Ok(false);
+            }
+            let mut group = self.read(copied, last)?;
+            let reached = copied.plus(group.len() as u64);
+            group.retain(|batch| !self.copied_earlier.contains(&batch.header().digest()));
+            self.require_room(&group)?;
             self.recent.append(&group)?;
-            self.unsettled.0 = copied.plus(group.len() as u64);
+            self.unsettled.0 = reached;
             copy.lag.lacks_unsettled.store(self.unsettled.0 < last, SeqCst);
             return Ok(false);
         }
         let end = source.reader.newest();
         if copy.reader.newest() < end {
-            let group = self.indexed(self.read(copy.reader.newest(), end)?);
+            recent::remove_through(&self.dir, &stores, copy.reader.newest())?;
+            let group = self.read(copy.reader.newest(), end)?;
+            self.require_room(&group)?;
+            let group = self.indexed(group);
             self.writers.lock().expect(NO_PANIC).fill(self.behind, &group)?;
             self.add_trees(&group);
         }
         if copy.reader.newest() < end {
-            return recent::remove_through(&self.dir, &stores, copy.reader.newest())
-                .map(|()| false);
+            return Ok(false);
         }
         // Little has come meanwhile, and nothing more can while the lock is held.
         let mut writers = self.writers.lock().expect(NO_PANIC);
@@ -202,6 +231,14 @@ impl Filler {
             )));
         }
         Ok(group)
+    }
+
+    /// The copy waits while it would take the room that is kept for forcing and for rounds (W32).
+    fn require_room(&self, group: &[Batch]) -> Result<(), DiskError> {
+        let bytes = group.iter().map(|batch| batch.data_bytes() as u64).sum();
+        let fits =
+            group.is_empty() || self.stores.0[self.behind].reader.make_room(bytes) > Room::Full;
+        if fits { Ok(()) } else { Err(larkspur_store::Error::Full(self.dir.clone()).into()) }
     }
 
     fn indexed(&self, group: Vec<Batch>) -> Vec<Batch> {

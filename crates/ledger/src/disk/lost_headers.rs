@@ -28,7 +28,7 @@ impl LostHeaders {
     pub(crate) fn open(dirs: &Directories, committee: &Committee) -> Result<Self, DiskError> {
         let key = committee.file().ledger.key().ok_or(DiskError::NotTheLedger)?;
         let ledger = validity::check(dirs, key)?;
-        let _locked = once_unlocked(|| find_stores(dirs, committee))?;
+        let _locked = once_unlocked(|| find_stores(dirs, committee, 0))?;
         let headers = Mirror::open(dirs, Label { ledger, kind: Kind::Headers })?;
         let paths = mirror::paths(dirs, Kind::Headers);
         let [first, second] = paths.map(|path| fs::metadata(path).map_or(0, |it| it.len()));

@@ -203,7 +203,8 @@ impl Disk {
     pub(crate) fn begin_sync(
         &mut self,
     ) -> Result<impl FnOnce() -> Result<(), DiskError> + Send + use<>, DiskError> {
-        self.rounds.forced.append(&std::mem::take(&mut self.unsynced_forced))?;
+        let forced = std::mem::take(&mut self.unsynced_forced);
+        self.batches.reader().stores.with_reserve(|| self.rounds.forced.append(&forced))?;
         let batches = self.batches.sync_headers()?;
         let mut writes = Vec::from_iter(
             (!batches.is_empty()).then(|| stores::write_of(batches.clone(), &self.committed)),
@@ -225,7 +226,8 @@ impl Disk {
     pub(crate) fn close(&mut self, round: FinalRound) -> Result<(), DiskError> {
         self.sync()?;
         self.batches.reader().tree.sync()?;
-        self.rounds.close(round, self.open_start)?;
+        let stores = &self.batches.reader().stores;
+        stores.with_reserve(|| self.rounds.close(round.clone(), self.open_start))?;
         self.open_start = self.rounds.forced.end();
         self.sync()
     }

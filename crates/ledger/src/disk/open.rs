@@ -35,10 +35,11 @@ impl Disk {
         dirs: &Directories,
         committee: &Arc<Committee>,
         origin: Origin,
+        min_free_bytes: u64,
     ) -> Result<(Self, LedgerState), DiskError> {
         let key = committee.file().ledger.key().ok_or(DiskError::NotTheLedger)?;
         let ledger = validity::check(dirs, key)?;
-        let stores = find_stores(dirs, committee)?;
+        let stores = find_stores(dirs, committee, min_free_bytes)?;
         let points = [commit_point(&stores[0], ledger)?, commit_point(&stores[1], ledger)?];
         let open = |kind| Mirror::open(dirs, Label { ledger, kind }).map(Arc::new);
         let headers = open(Kind::Headers)?;
@@ -175,6 +176,7 @@ pub(super) fn once_unlocked<T>(open: impl Fn() -> Result<T, DiskError>) -> Resul
 pub(super) fn find_stores(
     dirs: &Directories,
     committee: &Committee,
+    min_free_bytes: u64,
 ) -> Result<[FoundStore; 2], DiskError> {
     let [first, second] = dirs.both().map(|dir| dir.join(STORE));
     let exists = |path: &PathBuf| path.try_exists().at(path);
@@ -185,7 +187,8 @@ pub(super) fn find_stores(
         return Err(DiskError::Damaged(format!("{first} and {second} are missing: {advice}")));
     }
     dirs.create()?;
-    Ok([FoundStore::read(&first, committee)?, FoundStore::read(&second, committee)?])
+    let read = |path: PathBuf| FoundStore::keeping_free(&path, committee, min_free_bytes);
+    Ok([read(first)?, read(second)?])
 }
 
 /// `None` if the store is new, or has lost its safety state.

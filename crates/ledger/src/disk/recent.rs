@@ -1,7 +1,8 @@
 //! The folder `recent/`: the second copy of new batches, in a directory whose store is still being
 //! filled (G23b). It is read only if the other directory has damage, or is lost too.
 //!
-//! A file has batches of one window of heights, and is named after the window's end. Each record is a
+//! A file has batches of one window of heights. It is named after the window's end, and once it is closed
+//! after its last batch, so that it goes as soon as the store has passed that. Each record is a
 //! length, a CRC-32 and a batch. Every writer makes files of its own, so only a last record can be torn.
 
 use std::{
@@ -11,7 +12,7 @@ use std::{
 };
 
 use larkspur_proof::{
-    Batch, Height,
+    Batch, Header, Height,
     codec::{Codec, length},
 };
 use larkspur_store::durable::{AppendFile, sync_name};
@@ -23,6 +24,8 @@ use super::{
 
 const FOLDER: &str = "recent";
 const WINDOW: u64 = 1_024;
+/// A file is closed once it is this long. About so much is on the disk twice, beside the store.
+const FILE_BYTES: usize = 8 << 20;
 
 /// Appends to the folder.
 pub(super) struct Recent {
@@ -51,19 +54,29 @@ impl Recent {
                 _ => self.create(end).at(&self.folder)?,
             };
             file.append(&records).at(file.path())?;
-            self.file = Some((end, file));
+            if file.bytes() < FILE_BYTES {
+                self.file = Some((end, file));
+            } else {
+                // Its old name is as true, so this need neither succeed nor be synced.
+                let last = batches[batches.len() - 1].header().height;
+                _ = fs::rename(file.path(), self.new_path(last.0));
+            }
         }
         Ok(())
     }
 
     fn create(&self, end: u64) -> io::Result<AppendFile> {
         fs::create_dir_all(&self.folder).and_then(|()| sync_name(&self.folder))?;
-        AppendFile::open(&self.folder.join(format!("{end:012}-{:016x}", rand::random::<u64>())))
+        AppendFile::open(&self.new_path(end))
+    }
+
+    fn new_path(&self, end: u64) -> PathBuf {
+        self.folder.join(format!("{end:012}-{:016x}", rand::random::<u64>()))
     }
 }
 
 /// Each file in the folder of `dir`, with the last height that it can have.
-fn files(dir: &Path) -> Result<Vec<(Height, PathBuf)>, DiskError> {
+pub(super) fn files(dir: &Path) -> Result<Vec<(Height, PathBuf)>, DiskError> {
     let folder = dir.join(FOLDER);
     let entries = match fs::read_dir(&folder) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
@@ -117,6 +130,16 @@ pub(super) fn repair_from(dir: &Path, batches: &Batches) -> Result<(), DiskError
         }
     }
     stores.repair(&group)
+}
+
+/// The headers of the intact batches in one file. Its writer may not have lived to sync it, so this does.
+pub(super) fn headers_in(path: &Path) -> io::Result<Vec<Header>> {
+    let (mut file, mut headers) = (BufReader::new(File::open(path)?), Vec::new());
+    file.get_ref().sync_data()?;
+    while let Some(batch) = read(&mut file)? {
+        headers.push(batch.header().clone());
+    }
+    sync_name(path).map(|()| headers)
 }
 
 /// The next intact batch.

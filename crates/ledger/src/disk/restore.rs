@@ -6,7 +6,7 @@ use std::{
 };
 
 use larkspur_proof::{Batch, Committee, Height};
-use larkspur_store::{Damage, Error, Opening, Options, Outline, Reader, ResumesFrom, Store};
+use larkspur_store::{Damage, Error, Opening, Options, Outline, Reader, ResumesFrom, Room, Store};
 
 use super::{
     CommitPoint, DiskError,
@@ -29,18 +29,33 @@ const COMMITS_AT_START: usize = 16;
 pub(super) struct FoundStore {
     pub(super) path: PathBuf,
     pub(super) opening: Opening,
+    min_free_bytes: u64,
 }
 
 impl FoundStore {
     /// It creates the store if it is missing.
     pub(super) fn read(path: &Path, committee: &Committee) -> Result<Self, DiskError> {
+        Self::keeping_free(path, committee, 0)
+    }
+
+    /// The same for a store that the ledger will run on.
+    pub(super) fn keeping_free(
+        path: &Path,
+        committee: &Committee,
+        min_free_bytes: u64,
+    ) -> Result<Self, DiskError> {
         let options = Options {
+            min_free_bytes,
             // A damaged newest batch is repaired in place, as long as its header is intact.
             resumes_from: ResumesFrom::Header,
             scrub_bytes_per_s: SCRUB_BYTES_PER_S,
             ..Options::default()
         };
-        Ok(Self { path: path.into(), opening: Opening::begin(path, committee, options)? })
+        Ok(Self {
+            path: path.into(),
+            opening: Opening::begin(path, committee, options)?,
+            min_free_bytes,
+        })
     }
 
     pub(super) fn newest(&self) -> Height {
@@ -54,7 +69,7 @@ impl FoundStore {
         newest: Height,
         point: &CommitPoint,
     ) -> Result<Store, DiskError> {
-        let (Self { path, opening }, headers, committee) =
+        let (Self { path, opening, .. }, headers, committee) =
             (self, headers.clone(), committee.clone());
         let last_expiry_ms = move |height| {
             HeaderRecord::last_expiry_ms(&headers, height, &committee)
@@ -82,6 +97,8 @@ pub(super) fn open_stores(
             open_stores([second, first], headers, committee, (posted, point), last_copies)?;
         return Ok(([first, second], behind.map(|it| 1 - it)));
     }
+    let min_free_bytes = second.min_free_bytes;
+    let read_again = |path: &Path| FoundStore::keeping_free(path, committee, min_free_bytes);
     let (source_end, source_path) = (first.newest(), first.path.clone());
     let one_lacks_later_headers = headers.only_copy_at(source_end.0 * HEADER_BYTES)?.is_some();
     if source_end < posted && (second.newest() < source_end || one_lacks_later_headers) {
@@ -101,7 +118,7 @@ pub(super) fn open_stores(
         drop(shorter);
         tracing::warn!(path = %path.display(), "deleting batches that the other directory has pruned");
         Store::discard(&path)?;
-        (shorter, height) = (FoundStore::read(&path, committee)?, Height(source_start.0 - 1));
+        (shorter, height) = (read_again(&path)?, Height(source_start.0 - 1));
     }
     // A commit point follows its batches in both stores, so no crash leaves a store behind one.
     let is_copy = height < source_end.min(point.posted);
@@ -135,12 +152,21 @@ pub(super) fn open_stores(
         {
             last_copies.may_pass_over(&source_path, hole)?;
         }
+        // W32: on a full disk it leaves the copy until pruning has made room. The first commit may use
+        // more of the disk, as that is all that a crash leaves undone. An empty store cannot wait for it.
+        if may_lag && height < posted {
+            let fits = |&count: &usize| {
+                let too_little = if count == 1 { Room::Exhausted } else { Room::Full };
+                store.reader.make_room((count * COMMIT_BYTES) as u64) > too_little
+            };
+            commits = (1..=commits).take_while(fits).count().max(is_empty.into());
+        }
         height = append_from(&source.reader, &mut store, (height, posted), point, &mut commits)?;
         if height == posted || commits == 0 {
             return Ok(([source, store], (height < posted).then_some(1)));
         }
         drop(store);
-        shorter = FoundStore::read(&path, committee)?;
+        shorter = read_again(&path)?;
     }
 }
 

@@ -22,7 +22,7 @@ pub(crate) fn rewind(
     committee: &Arc<Committee>,
     settled: Height,
 ) -> Result<(), DiskError> {
-    let committed = once_unlocked(|| Disk::open(dirs, committee, Origin::Backup))?.0.committed;
+    let committed = once_unlocked(|| Disk::open(dirs, committee, Origin::Backup, 0))?.0.committed;
     let point = CommitPoint { posted: settled, ..committed };
     let headers =
         Arc::new(Mirror::open(dirs, Label { ledger: point.ledger, kind: Kind::Headers })?);

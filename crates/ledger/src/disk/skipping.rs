@@ -37,7 +37,7 @@ impl Skipping {
         known: &Committees,
         target: FinalRound,
     ) -> Result<Self, DiskError> {
-        let (disk, _) = once_unlocked(|| Disk::open(&dirs, &committee, Origin::Backup))?;
+        let (disk, _) = once_unlocked(|| Disk::open(&dirs, &committee, Origin::Backup, 0))?;
         let target = Seen { round: Some(target), ..Seen::default() };
         disk.save_target(&disk.target(known.newest())?.unwrap_or_default().merge(target))?;
         if known.last_closing().is_some() {

@@ -1,6 +1,7 @@
 //! Two stores of the same batches, one in each directory. Each repairs the other (G24).
 
 use std::{
+    io::ErrorKind,
     sync::Arc,
     thread::{self, JoinHandle},
 };
@@ -8,7 +9,7 @@ use std::{
 use larkspur_archive::PruningGate;
 use larkspur_chain::{IdIndex, Record, Source, UncertifiedBatch, Write};
 use larkspur_proof::{Batch, Height, TxId, codec::Codec};
-use larkspur_store::{Error, Ids, Reader, Repairer, Store, Trees};
+use larkspur_store::{Error, Ids, Reader, Repairer, Room, Store, Trees};
 
 use super::{CommitPoint, DiskError, filling::Lag};
 use crate::poster::Source as _;
@@ -133,6 +134,31 @@ impl Stores {
     /// The lowest height that each has not pruned. Does not block.
     pub(crate) fn oldest(&self) -> [Height; 2] {
         self.0.each_ref().map(|copy| copy.reader.heights().map_or(Height(1), |it| *it.start()))
+    }
+
+    /// The room on the fuller disk. Does not block.
+    pub(crate) fn room(&self) -> Room {
+        self.0[0].reader.room().min(self.0[1].reader.room())
+    }
+
+    /// As [`Reader::make_room`], for the fuller disk.
+    pub(crate) fn make_room(&self, bytes: u64) -> Room {
+        self.0[0].reader.make_room(bytes).min(self.0[1].reader.make_room(bytes))
+    }
+
+    /// Runs a write to the ledger's own files, and once more with the stores' reserves if it found no
+    /// room. Another program may fill a disk between the ledger's promise and its sync (W32).
+    pub(super) fn with_reserve(
+        &self,
+        write: impl Fn() -> Result<(), DiskError>,
+    ) -> Result<(), DiskError> {
+        match write() {
+            Err(DiskError::Io(_, cause)) if cause.kind() == ErrorKind::StorageFull => {
+                self.0.iter().for_each(|copy| copy.reader.spend_reserve());
+                write()
+            }
+            written => written,
+        }
     }
 
     /// The gate by which both are pruned.

@@ -26,9 +26,11 @@ impl Disk {
         dirs: &Directories,
         committee: &Arc<Committee>,
         origin: Origin,
+        min_free_bytes: u64,
     ) -> Result<(Self, LedgerState), DiskError> {
         let (mut moved, mut last) = (Vec::new(), None);
-        let mut opened = Self::open_once(dirs, committee, origin);
+        let open = || Self::open_once(dirs, committee, origin, min_free_bytes);
+        let mut opened = open();
         for _ in 0..2 * MAX_FILES {
             let Some(file) = opened.as_ref().err().and_then(unread_file) else { break };
             // An error that has passed needs no new file.
@@ -36,7 +38,7 @@ impl Disk {
                 let Ok(Some(place)) = set_aside(&file, dirs, committee) else { break };
                 moved.push((file, place));
             }
-            opened = Self::open_once(dirs, committee, origin);
+            opened = open();
         }
         // The other directory was not enough, so the next start must try these again.
         for (file, place) in moved.iter().filter(|_| opened.is_err()) {

@@ -7,6 +7,7 @@ use futures::{StreamExt, stream};
 use larkspur_api::{Code, Refusal};
 use larkspur_base::Batches;
 use larkspur_proof::{Batch, Height};
+use larkspur_store::Room;
 use tokio::time::{sleep, timeout};
 
 use super::{Ledger, writer::Command};
@@ -87,10 +88,7 @@ impl Ledger {
         while let Some(reads) =
             timeout(READ_TIMEOUT, reads.next()).await.or(Err(Code::Unreachable))?
         {
-            let ledger = self.clone();
-            if off_thread(move || Ok(ledger.batches.free_bytes()?)).await?
-                < self.min_free_disk_bytes
-            {
+            if self.batches.stores.room() <= Room::Short {
                 return Err(Code::DiskFull.into());
             }
             let mut batches = Vec::new();

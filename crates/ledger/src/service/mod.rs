@@ -170,7 +170,7 @@ impl Service {
         if !(1..=86_400_000).contains(&round_length.as_millis()) {
             return Err(ServiceError::RoundLength);
         }
-        let (disk, state) = Disk::open(&dirs, &committee, origin)?;
+        let (disk, state) = Disk::open(&dirs, &committee, origin, min_free_disk_bytes)?;
         let (batches, rounds) = (disk.batches.reader().clone(), disk.rounds().clone());
         rounds.sign_with(key.clone());
         let committee = state.committees().newest().clone();
@@ -178,8 +178,7 @@ impl Service {
         let witnesses = Witnesses::new(&committee, round_length, signing_delay);
         let release = Release::new(&committee, !signing_delay.is_zero());
         let released = release.subscribe();
-        let mut writer =
-            Writer::new(state, disk, key.clone(), round_length, min_free_disk_bytes, released)?;
+        let mut writer = Writer::new(state, disk, key.clone(), round_length, released)?;
         if let Some(target) = writer.resume_catch_up(disowned_through)? {
             release.raise(target.next_slot());
         }

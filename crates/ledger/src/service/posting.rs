@@ -12,6 +12,7 @@ use larkspur_proof::{
     Batch, CertifiedHeader, ClosingProof, Height, MemberId,
     codec::{Codec, length},
 };
+use larkspur_store::Room;
 use tokio::{
     sync::oneshot,
     time::{Instant, timeout},
@@ -132,7 +133,7 @@ impl Ledger {
             }
         }
         // The rest of the disk is kept for forced transactions and rounds.
-        if !batches.is_empty() && self.batches.free_bytes()? < self.min_free_disk_bytes {
+        if !batches.is_empty() && self.batches.stores.room() <= Room::Short {
             return Err(Code::DiskFull.into());
         }
         Ok(batches)
@@ -158,7 +159,7 @@ impl Ledger {
         self.commands.send(Command::Post(batches, to)).await.map_err(|_| Code::ShuttingDown)?;
         let answer = answer.await.map_err(|_| Code::ShuttingDown)?;
         if let Err(rejection) = &answer
-            && *rejection != Rejection::CatchingUp
+            && !matches!(rejection, Rejection::CatchingUp | Rejection::DiskFull)
         {
             // This takes more than f faulty members, or damage to the ledger's own disk.
             tracing::error!(%rejection, "rejected a certified batch");

@@ -9,7 +9,8 @@ use std::{num::NonZero, sync::Arc};
 
 use larkspur_archive::Archive;
 use larkspur_proof::{Height, Round};
-use tokio::task::spawn_blocking;
+use larkspur_store::Room;
+use tokio::{task::spawn_blocking, time::sleep};
 
 use self::sources::Sources;
 use super::{Config, Pruning, Service, ServiceError, writer::Command};
@@ -39,7 +40,9 @@ impl Service {
     /// they must be a backup. They stay marked as an old copy, so a ledger that is started on them signs nothing until
     /// a quorum of members has called. It may be interrupted, and called again.
     ///
-    /// Without the number of `copies` that pruning takes (G28), it prunes only directories that it finds empty.
+    /// Without the number of `copies` that pruning takes (G28), it prunes at once only directories that it
+    /// finds empty. Others may hold what too few archives have, so they are pruned only if a disk gets short,
+    /// and only of what every archive has.
     pub async fn restore(
         config: Config,
         archives: &[Archive],
@@ -98,9 +101,18 @@ impl Service {
             let writer = spawn_blocking(move || writer.run(commands));
             LostRecords::of(&ledger.rounds, &ledger.batches).suspect_all();
             ledger.repair_records().await;
+            let prune = async {
+                while !prunes && ledger.batches.stores.room() > Room::Short {
+                    sleep(feed::ROOM_PAUSE).await;
+                }
+                let all = NonZero::new(archives.len()).filter(|_| !prunes);
+                ledger
+                    .prune(pruning.map(|it| Pruning { copies: all.unwrap_or(it.copies), ..it }))
+                    .await;
+            };
             let fed = tokio::select! {
                 fed = ledger.feed(sources) => fed,
-                () = ledger.prune(pruning.filter(|_| prunes)) => Ok(()),
+                () = prune => Ok(()),
             };
             _ = ledger.commands.send(Command::Stop).await;
             writer.await??;

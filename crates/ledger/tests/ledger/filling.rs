@@ -4,6 +4,7 @@ use std::{fs, os::unix::fs::FileExt};
 
 use larkspur_api::Code;
 use larkspur_proof::{fixtures::Log, *};
+use larkspur_store::fixtures::small_disk;
 
 use crate::support::{Proven::*, *};
 
@@ -21,16 +22,21 @@ struct Stage {
 impl Stage {
     /// A ledger that has settled the large batches and one small one.
     async fn new() -> Self {
+        let mut stage = Self::unsettled(LARGE_BATCHES).await;
+        stage.post().await;
+        stage.ledger.close().await;
+        stage
+    }
+
+    async fn unsettled(large_batches: usize) -> Self {
         let ledger = TestLedger::new();
         let mut stage = Self { log: ledger.fixture.log(), ledger, small: Vec::new() };
-        for _ in 0..LARGE_BATCHES {
+        for _ in 0..large_batches {
             let sign = |_| stage.ledger.draft(&[7; 64 << 10]).sign(&stage.ledger.fixture.sender);
             let batch =
                 stage.log.append(stage.log.last.log_time_ms + 1, (0..16).map(sign).collect());
             stage.ledger.post(&[&batch]).await.unwrap();
         }
-        stage.post().await;
-        stage.ledger.close().await;
         stage
     }
 
@@ -182,4 +188,41 @@ async fn the_copying_takes_a_damaged_batch_from_recent_without_a_restart() {
     stage.repair_first().await;
     stage.until_filled(lost).await;
     stage.assert_settled(0..2).await;
+}
+
+/// A start copies 128 MiB at once, and the other 92 go through `recent/`.
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn unsettled_batches_take_room_only_once_on_a_new_disk() {
+    let Some(disk) = small_disk("size=280m") else { return };
+    let mut stage = Stage::unsettled(220).await;
+    stage.lose(DIRS[1]);
+    (stage.ledger.dirs.mirror, stage.ledger.min_free_disk_bytes) = (disk.join("new"), 32 << 20);
+    stage.ledger.start().unwrap();
+    stage.settle().await;
+    let is_filled = async || stage.ledger.metric("damaged_batches").await == 0;
+    eventually("it is filled", is_filled).await;
+    stage.post().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_restart_does_not_copy_the_unsettled_batches_again() {
+    let (mut stage, [lost, other]) = (Stage::new().await, PAIRS[1]);
+    // The copying stops before this, so it stays in `recent/`.
+    stage.post().await;
+    stage.lose(lost);
+    stage.damage(other, 0);
+    stage.ledger.start().unwrap();
+    let recent = stage.ledger.file(lost).join("recent");
+    let bytes = || {
+        let files = fs::read_dir(&recent).into_iter().flatten();
+        files.map(|it| it.unwrap().metadata().unwrap().len()).sum::<u64>()
+    };
+    eventually("it is copied", async || bytes() > 0).await;
+    stage.ledger.stop();
+    let copied = bytes();
+    // A start copies up to 128 MiB itself, so the store is emptied to be left behind again.
+    fs::remove_dir_all(stage.ledger.file(lost).join("batches")).unwrap();
+    stage.ledger.start().unwrap();
+    stage.settle().await;
+    assert_eq!(bytes(), copied);
 }

@@ -6,7 +6,7 @@ use larkspur_api::Code;
 use larkspur_archive::{Access, Archive, Archives, Chunk, EncodedChunk, Head, Location, Object};
 use larkspur_ledger::{DiskError, Service, ServiceError};
 use larkspur_proof::{codec::Codec, fixtures::Log, *};
-use larkspur_store::fixtures::FailingReads;
+use larkspur_store::fixtures::{FailingReads, small_disk};
 use tokio::time::{sleep, timeout};
 
 use crate::{
@@ -196,6 +196,46 @@ async fn a_restore_does_not_prune_a_backup_by_fewer_archives_than_the_ledger_may
             tokio::join!(Service::restore(it.ledger.config(), archives, copies, 1), watch);
         assert_eq!(has_pruned, copies == NonZero::new(1), "{copies:?}");
     }
+}
+
+/// Neither a backup nor what an interrupted restore has left is empty. The last chunk is a pipe again.
+#[tokio::test]
+async fn a_restore_that_is_short_of_disk_prunes_directories_that_it_did_not_find_empty() {
+    let mut it = Archived::due().await;
+    it.ledger.stop();
+    it.ledger.min_free_disk_bytes = u64::MAX;
+    let certified = it.log.append(it.log.last.log_time_ms + 1, Vec::new()).certified;
+    it.archive.write_head(&Head { certified, round: Round(0) }).await.unwrap();
+    let pipe = it.ledger.file(&format!("archive/{}", Object::Headers(Chunk(2))));
+    assert!(Command::new("mkfifo").arg(&pipe).status().unwrap().success());
+    let is_pruned = async || it.ledger.copies(LOG_FILE).iter().all(|file| !file.exists());
+    let watch = async {
+        let pruned = timeout(Duration::from_secs(40), eventually("it prunes", is_pruned)).await;
+        let writer = fs::File::options().read(true).write(true).open(&pipe).unwrap();
+        fs::remove_file(&pipe).unwrap();
+        (pruned.is_ok(), writer)
+    };
+    let (_, (has_pruned, _)) = tokio::join!(it.restore(), watch);
+    assert!(has_pruned);
+}
+
+/// The archive has 40 MiB, and the second disk has room for half of that until the ballast goes.
+#[tokio::test]
+async fn a_restore_waits_for_room() {
+    let Some(disk) = small_disk("size=128m") else { return };
+    let mut it = Archived::new(2, 10).await;
+    it.empty_both_directories();
+    (it.ledger.dirs.mirror, it.ledger.min_free_disk_bytes) = (disk.join("mirror"), 32 << 20);
+    fs::write(disk.join("ballast"), vec![1; 88 << 20]).unwrap();
+    let first_file = disk.join("mirror").join(LOG_FILE);
+    let make_room = async {
+        let has_begun = async || fs::metadata(&first_file).is_ok_and(|it| it.len() > 16 << 20);
+        eventually("it takes what fits", has_begun).await;
+        // Without the wait it would fail within this time.
+        sleep(Duration::from_secs(2)).await;
+        fs::remove_file(disk.join("ballast")).unwrap();
+    };
+    assert_eq!(tokio::join!(it.restore(), make_room).0.unwrap(), Chunk(1).last());
 }
 
 /// The backlog lies in one segment, so no batch absorbs a later round until all of it is posted.

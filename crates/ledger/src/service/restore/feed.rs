@@ -9,10 +9,14 @@ use futures::{
 };
 use larkspur_archive::{Archive, Chunk, Error, Fault, Object, SettlingRound};
 use larkspur_proof::{Batch, ClosingProof, Committees, Header, Height};
-use tokio::{task::spawn_blocking, time::timeout};
+use tokio::{
+    task::spawn_blocking,
+    time::{sleep, timeout},
+};
 
 use super::sources::{Sources, weight};
 use crate::{
+    Rejection,
     disk::DiskError,
     excerpt::Excerpt,
     service::{
@@ -24,6 +28,10 @@ use crate::{
 const CHUNKS_AHEAD: usize = 4;
 /// How much longer than another an archive may take for unsettled batches.
 const PATIENCE: Duration = Duration::from_secs(5);
+/// Between two looks at the room on the disks.
+pub(super) const ROOM_PAUSE: Duration = Duration::from_millis(100);
+/// It warns each time that it has waited for room for this many pauses.
+const PAUSES_A_WARNING: u64 = 100;
 
 impl Ledger {
     pub(super) async fn feed(&self, sources: &Sources) -> Result<(), ServiceError> {
@@ -132,7 +140,7 @@ impl Ledger {
         Ok(())
     }
 
-    /// Posts the batches, if they are certified and continue the log.
+    /// Posts the batches, if they are certified and continue the log. It waits for room (W32).
     async fn take(&self, batches: Vec<Batch>) -> Result<(), ServiceError> {
         let (mut known, mut last) = (Committees::clone(&self.committees()), self.posted_header());
         let verify = move || {
@@ -145,9 +153,23 @@ impl Ledger {
             }
             Ok(batches)
         };
-        let batches = spawn_blocking(verify).await??;
-        let taken = async { Ok(self.ask(|to| Command::Post(batches, to)).await?.map(drop)?) };
-        taken.await.map_err(ServiceError::Refused)
+        let (mut batches, mut pauses) = (spawn_blocking(verify).await??, 0_u64);
+        loop {
+            let taken = self.ask(|to| Command::Post(batches.clone(), to)).await;
+            match taken.map_err(ServiceError::Refused)? {
+                Err(Rejection::DiskFull) => pauses += 1,
+                taken => return taken.map(drop).map_err(|it| ServiceError::Refused(it.into())),
+            }
+            if pauses.is_multiple_of(PAUSES_A_WARNING) {
+                tracing::warn!(
+                    "a disk is full, and pruning has made no room yet. If this lasts, grow the disk, \
+                     or give the ledger's own --archive-copies and --min-free-disk-mib"
+                );
+            }
+            sleep(ROOM_PAUSE).await;
+            let posted = self.posted_header().height;
+            batches.retain(|batch| batch.header().height > posted);
+        }
     }
 }
 
