@@ -21,6 +21,8 @@ pub struct Config {
     pub begin: Begin,
     /// How long to keep batches, or `None` to keep all. Those that are not settled are kept regardless.
     pub retention: Option<Duration>,
+    /// With less free disk than this, its log waits. Below twice this, its retention yields.
+    pub min_free_disk_bytes: u64,
     /// Where it writes the whole log. It then prunes only what it has read back from there.
     pub archive: Option<Archive>,
     /// An archive that it reads before its upstream, and again whenever that has nothing for it.
@@ -40,6 +42,9 @@ impl Config {
     /// The default for [`Self::max_feeds`].
     pub const MAX_FEEDS: usize = 4_096;
 
+    /// The default for [`Self::min_free_disk_bytes`], in MiB. It is kept for the indexes and the rounds.
+    pub const MIN_FREE_DISK_MIB: u32 = 128;
+
     /// A watcher's default for [`Self::retention`].
     pub const WATCHER_RETENTION: Duration = Duration::from_secs(3_600);
 
@@ -52,6 +57,7 @@ impl Config {
             upstream: Upstream::Members,
             begin: Begin::First,
             retention: None,
+            min_free_disk_bytes: u64::from(Self::MIN_FREE_DISK_MIB) << 20,
             archive: None,
             read_archive: None,
             ethereum: None,

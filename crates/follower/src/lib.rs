@@ -20,6 +20,7 @@ mod held;
 mod http;
 mod reads;
 mod retired;
+mod room;
 mod rounds;
 mod senders;
 mod settled;
@@ -58,7 +59,8 @@ impl Follower {
     /// Opens the directory, and connects to nobody yet. Call it inside a tokio runtime.
     pub fn open(config: Config, backend: &dyn Backend) -> Result<Self, Error> {
         DirectoryRole::Follower.check(&config.data)?;
-        let (dir, options) = (config.data.join("log"), larkspur_store::Options::default());
+        let (dir, min_free_bytes) = (config.data.join("log"), config.min_free_disk_bytes);
+        let options = larkspur_store::Options { min_free_bytes, ..Default::default() };
         let Store { writer, reader, ids, recovered } =
             Store::open(dir, config.committee.clone(), options)?;
         let known = epochs::load(&config.data, &config.committee)?;

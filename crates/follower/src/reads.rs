@@ -134,7 +134,10 @@ impl Shared {
 
     /// Why a reader should prefer another server.
     pub(crate) fn trouble(&self) -> Option<Refusal> {
-        self.check_serving().err().or_else(|| self.behind().map(Refusal::from))
+        let lacks_room = self.lacks_room.load(Relaxed).then_some(Code::DiskFull);
+        self.check_serving()
+            .err()
+            .or_else(|| lacks_room.or_else(|| self.behind()).map(Refusal::from))
     }
 }
 

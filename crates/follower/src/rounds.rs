@@ -57,6 +57,7 @@ impl Shared {
             biased;
             never = self.release(&unneeded) => Ok(never),
             never = self.prune() => Ok(never),
+            never = self.yield_to_disk(&unneeded) => Ok(never),
             failed = self.alarms.restarting(|| self.check_each_round(&unneeded)) => failed,
         }
     }

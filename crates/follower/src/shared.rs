@@ -55,6 +55,8 @@ pub struct Shared {
     pub published_at: Mutex<Option<Uptime>>,
     /// Whether the next batch waits for the repair of an earlier one.
     pub is_held_up: AtomicBool,
+    /// Whether the next write of the log waits for room on the disk.
+    pub lacks_room: AtomicBool,
     /// Ids that expire before this may be in batches from before the oldest one here.
     pub unseen_ids_before_ms: OnceLock<u64>,
     pub final_round: RwLock<Option<FinalRound>>,
@@ -127,6 +129,7 @@ impl Shared {
             started: Uptime::now(),
             published_at: Mutex::default(),
             is_held_up: AtomicBool::default(),
+            lacks_room: AtomicBool::default(),
             unseen_ids_before_ms: OnceLock::new(),
             final_round: RwLock::default(),
             archiving: config.archive.clone().map(|it| Arc::new(Archiving::new(it))),

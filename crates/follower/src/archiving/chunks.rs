@@ -20,12 +20,18 @@ use crate::shared::Shared;
 const CHUNKS_AT_ONCE: usize = Chunk::WRITTEN_AT_ONCE as usize;
 
 impl Archiver {
-    /// Returns the first chunk that is beyond the archive's end and wholly in the follower's log. Those
+    /// The archive's last chunk, which may be beyond its head.
+    pub(super) async fn last_chunk(&self) -> Option<Chunk> {
+        let reached = self.archiving.progress.borrow().newest.clone();
+        let in_head = reached.map(|it| Chunk::of(it.header.height));
+        self.until_done(|| async { Ok(self.archive().last_chunk(in_head).await?) }).await
+    }
+
+    /// Returns the first chunk that is beyond the archive's `end` and wholly in the follower's log. Those
     /// between the head and that one are left to [`Self::backfill`].
-    pub(super) async fn resume_chunks(&self) -> Chunk {
+    pub(super) async fn resume_chunks(&self, end: Option<Chunk>) -> Chunk {
         let reached = self.archiving.progress.borrow().newest.clone();
         let in_head = reached.as_ref().map(|it| Chunk::of(it.header.height));
-        let end = self.until_done(|| async { Ok(self.archive().last_chunk(in_head).await?) }).await;
         self.shared.tip_when(|tip| tip.height >= end.map_or(Height(1), Chunk::last)).await;
         let compared = match end {
             Some(end) => self.until_done(|| self.compare_end(end)).await,
@@ -112,14 +118,18 @@ impl Archiver {
     }
 
     /// Reads each chunk back once it is unneeded. The gate checks it again just before its file goes.
-    pub(super) async fn confirm_chunks(&self) -> Infallible {
+    /// The archive had chunks up to `end` at the start.
+    pub(super) async fn confirm_chunks(&self, end: Option<Chunk>) -> Infallible {
         let confirm = |chunk: Chunk| async move {
-            self.written_when(|header| header.height >= chunk.last()).await;
             self.shared.tip_when(|tip| tip.height >= chunk.last()).await;
             if let Some((last, expiry_ms)) = self.until_done(|| self.own_header(chunk.last())).await
             {
                 self.shared.pruning.until_unneeded(&last, expiry_ms).await;
-                self.progress_when(|it| it.round >= last.round()).await;
+                // Nothing new is written until the log has reached the end, and the head may be lost.
+                if end.is_none_or(|end| self.shared.tip.borrow().height >= end.last()) {
+                    self.written_when(|header| header.height >= chunk.last()).await;
+                    self.progress_when(|it| it.round >= last.round()).await;
+                }
                 // A store that has lost an object once may show it for a moment, and lose it again.
                 while self.until_done(|| self.read_back(&last)).await > 0 {
                     sleep(self.shared.config.poll_interval).await;

@@ -214,13 +214,22 @@ impl Archiver {
         let head = self.until_done(|| self.read_head()).await;
         let (newest, round) = head.map_or((None, Round(0)), |it| (Some(it.certified), it.round));
         self.archiving.progress.send_replace(Progress { newest, backfill: None, round });
-        let first_new = self.resume_chunks().await;
+        let end = self.last_chunk().await;
+        tokio::select! {
+            never = self.write_after(end, round) => never,
+            // A log that is behind the archive's end may not fit the disk, so this does not wait for it.
+            never = self.confirm_chunks(end) => never,
+        }
+    }
+
+    /// Goes on from the archive's last chunk and round, once the follower's log has reached them.
+    async fn write_after(&self, end: Option<Chunk>, round: Round) -> Infallible {
+        let first_new = self.resume_chunks(end).await;
         tokio::select! {
             never = self.write_chunks(first_new) => never,
             never = self.backfill() => never,
             never = self.write_rounds(round) => never,
             never = self.write_heads() => never,
-            never = self.confirm_chunks() => never,
             never = self.scrub() => never,
             never = self.scrub_closings() => never,
             never = self.scrub_awaited() => never,

@@ -86,7 +86,12 @@ impl Settled {
             };
             self.check(&inbox, &history, progress.segment).await?;
             let round = SettlingRound { inbox, before, digests };
-            self.rounds.keep(&round).await?;
+            while let Err(error) = self.rounds.keep(&round).await {
+                if self.shared.reader.room() > larkspur_store::Room::Short {
+                    return Err(error);
+                }
+                sleep(self.shared.config.poll_interval).await;
+            }
             self.show(&round.inbox).await;
             self.rounds.prune(self.shared.until_repaired(Shared::oldest_segment).await?).await;
             let (next, segment) = (header.round.next(), header.settled_head.round);

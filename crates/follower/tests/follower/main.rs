@@ -21,5 +21,6 @@ mod settled;
 mod settled_history;
 mod silent_calls;
 mod sources;
+mod space;
 mod stage;
 mod wallets;
