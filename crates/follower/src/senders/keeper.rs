@@ -79,7 +79,7 @@ impl Keeper {
 
 /// Why the index did not advance.
 enum Stop {
-    /// A batch awaits repair, or cannot be read now.
+    /// A batch awaits repair or cannot be read now, or the disk is full (W32).
     Log,
     Index(IndexError),
 }
@@ -165,6 +165,9 @@ impl Shared {
 
     /// Adds some stored batches. The entries before `pruned` have been deleted from the index.
     fn extend_index(&self, index: &Index, pruned: &mut u64) -> Result<(), Stop> {
+        if self.reader.room() <= larkspur_store::Room::Full {
+            return Err(Stop::Log);
+        }
         let Some(kept) = self.reader.heights() else { return Ok(()) };
         let next =
             index.extent().map_or(Height(0), |(_, last)| last.height.next()).max(*kept.start());
