@@ -65,6 +65,9 @@ pub struct Args {
     // batches (journal 633).
     #[arg(long, value_name = "SECONDS", value_parser = parse_retention)]
     retention_seconds: Option<u64>,
+    /// With less free disk than this, wait for room. With less than twice this, prune sooner
+    #[arg(long, value_name = "MIB", default_value_t = Config::MIN_FREE_DISK_MIB)]
+    min_free_disk_mib: u32,
     /// Also write the whole log here: a directory, or s3://BUCKET/PREFIX with keys in
     /// AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY. It then prunes only what the archive has
     // Gains a copy of history that outlives the ledger's disks. Off because it grows for ever, by as
@@ -134,6 +137,7 @@ pub async fn run(args: Args, output: Output) -> Result {
         upstream,
         begin: if args.skip_history { Begin::Settled } else { Begin::First },
         retention: args.retention_seconds.map(Duration::from_secs),
+        min_free_disk_bytes: u64::from(args.min_free_disk_mib) << 20,
         max_feeds: args.max_feeds,
         server,
         ..Config::new(committee, args.data)
@@ -180,6 +184,12 @@ pub async fn serve(
              `larkspur dev` makes a new network, so remove {} after restarting that",
             data.display()
         )),
+        Err(error @ Error::Open(OpenError::Disk(_))) => {
+            Err(error).advise(format!("make room or repair the disk, then start the {role} again"))
+        }
+        Err(error @ Error::Open(OpenError::Version { .. })) => {
+            Err(error).advise("run the release that last used this directory, or a later one")
+        }
         opened => opened.advise(format!("give each {role} a --data directory of its own")),
     }?;
     let (listener, stop, mut alarms) = (bind(listen).await?, stop_signal()?, follower.alarms());

@@ -97,12 +97,16 @@ struct Restore {
     /// Repeat it to name more. Only a backup can be restored without one
     #[arg(long, value_name = "URL")]
     archive: Vec<String>,
-    /// How many of the archives must have a batch before it is pruned. Without this, a backup is not pruned at all
+    /// How many of the archives must have a batch before it is pruned. Without this, a backup is
+    /// pruned only if a disk gets short, and only of what all the archives have
     #[arg(long, value_name = "N")]
     archive_copies: Option<NonZero<usize>>,
     /// Keep only the batches of this long
     #[arg(long, value_name = "SECONDS", default_value_t = RETENTION_SECONDS, value_parser = parse_retention)]
     retention_seconds: u64,
+    /// As for the ledger. With less than a quarter of this free, wait until pruning has made room
+    #[arg(long, value_name = "MIB", default_value_t = MIN_FREE_DISK_MIB)]
+    min_free_disk_mib: u32,
 }
 
 #[derive(clap::Args)]
@@ -189,7 +193,7 @@ async fn restore(args: Restore, output: Output) -> Result {
         round_length: Duration::from_secs(60),
         signing_delay: SIGNING_DELAY,
         disowned_through: Round(0),
-        min_free_disk_bytes: u64::from(MIN_FREE_DISK_MIB) << 20,
+        min_free_disk_bytes: u64::from(args.min_free_disk_mib) << 20,
         tls: None,
     };
     let restored =

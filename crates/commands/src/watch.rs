@@ -41,6 +41,9 @@ pub struct Args {
     #[arg(long, value_name = "SECONDS", default_value_t = Config::WATCHER_RETENTION.as_secs())]
     #[arg(value_parser = follower::parse_retention)]
     retention_seconds: u64,
+    /// With less free disk than this, wait for room. With less than twice this, prune sooner
+    #[arg(long, value_name = "MIB", default_value_t = Config::MIN_FREE_DISK_MIB)]
+    min_free_disk_mib: u32,
     /// Also write the whole log here, as `larkspur follower --archive` does
     // Spares a small network a follower of its own. Off because it grows for ever. Turn it on for one
     // process for each archive (journal 650).
@@ -62,6 +65,7 @@ pub async fn run(args: Args, output: Output) -> Result {
         archive: archive::open_for_follower(args.archive, Access::Write, &committee, &args.data)
             .await?,
         retention: Some(Duration::from_secs(args.retention_seconds)),
+        min_free_disk_bytes: u64::from(args.min_free_disk_mib) << 20,
         ..Config::watcher(committee, args.data)
     };
     follower::serve(
