@@ -220,6 +220,10 @@ const ANONYMOUS_KIB: RangeInclusive<u64> = 129..=u32::MAX as u64 >> 10;
 const TUNING_MS: RangeInclusive<u64> = 0..=365 * 86_400_000;
 
 impl Config {
+    pub(crate) fn min_free_disk_bytes(&self) -> u64 {
+        self.min_free_disk_mib.saturating_mul(1 << 20)
+    }
+
     /// The default: what a member needs in its first seconds at 40,000 transactions a second.
     pub const WARM_MEMORY_MIB: u16 = 192;
 

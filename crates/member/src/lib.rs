@@ -29,6 +29,7 @@ mod readiness;
 mod reload;
 mod remote_shares;
 pub mod restart;
+mod room;
 mod run;
 mod serving;
 mod sizing;

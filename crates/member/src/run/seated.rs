@@ -86,10 +86,13 @@ impl Process<'_> {
             peers,
             replica.status().absorbed,
         );
-        let (writer, ledger, openings) =
-            (self.writer.clone(), base.ledger.clone(), self.openings.clone());
+        let (log, ledger, openings) = (
+            (self.writer.clone(), self.reader.clone()),
+            base.ledger.clone(),
+            self.openings.clone(),
+        );
         let (disk, disk_threads) =
-            Disk::start(writer, ledger, openings, input_sender.clone(), metrics.clone())?;
+            Disk::start(log, ledger, openings, input_sender.clone(), metrics.clone())?;
         let signer = RemoteShares::start(&seat.keys, &tasks, input_sender.clone(), status.clone());
         let workers = Workers::new(self.pool.clone(), input_sender, metrics.clone());
         let mut driver = Driver {
