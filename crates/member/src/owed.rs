@@ -7,7 +7,7 @@ use larkspur_api::budget::Budget;
 use larkspur_archive::Custody;
 use larkspur_base::{BaseLedger, WholeBatches};
 use larkspur_proof::{Committee, Height, MemberId};
-use larkspur_store::Completer;
+use larkspur_store::{Completer, Room};
 use tokio::{sync::watch, task::spawn_blocking, time::sleep};
 
 use crate::Status;
@@ -101,7 +101,9 @@ impl Debtor {
         let (mut open, mut below, mut at_once) =
             (FuturesUnordered::new(), Height(u64::MAX), LEAST_AT_ONCE);
         loop {
+            // W32: what is fetched while the disk is short could not be stored.
             while open.len() < at_once
+                && self.whole.log().room() > Room::Short
                 && let Some(height) = self.whole.log().last_owed_below(below)
             {
                 open.push(self.fetch(height));

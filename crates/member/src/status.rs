@@ -192,7 +192,13 @@ impl Status {
 
     /// The error code that it shows. A status with none means that this member is in sync.
     pub(crate) fn trouble(&self) -> Option<Code> {
-        self.refusal().or_else(|| self.behind())
+        match self.refusal().or_else(|| self.behind()) {
+            // A log that waits for room falls behind, and peers count who is short (W32).
+            Some(Code::CatchingUp | Code::Stalled | Code::SegmentFull) if self.is_disk_full => {
+                Some(Code::DiskFull)
+            }
+            code => code,
+        }
     }
 
     /// Why this member is not doing its full part.

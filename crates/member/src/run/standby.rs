@@ -129,6 +129,11 @@ impl Process<'_> {
                     while let Some(run) = runs.next().await
                         && standby.wanted() == Wanted::From(run[0].header().height)
                     {
+                        let bytes = run.iter().map(|batch| batch.data_bytes() as u64).sum();
+                        let (log, ledger) = (&self.reader, &*self.base.ledger);
+                        while !crate::room::may_append(log.make_room(bytes), log, ledger) {
+                            sleep(PAUSE).await;
+                        }
                         if self.append(known, standby, run)? {
                             return Ok(());
                         }
