@@ -22,5 +22,6 @@ mod settled;
 mod settled_history;
 mod silent_calls;
 mod sources;
+mod space;
 mod stage;
 mod wallets;

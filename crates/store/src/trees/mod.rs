@@ -16,7 +16,10 @@ pub(crate) use location::RecentSpans;
 pub use subtree::{ProvedEntry, Subtree};
 
 use self::location::Locations;
-use crate::{error::Error, log::Log, reader::Reader, record::BatchInfo};
+use crate::{error::Error, log::Log, reader::Reader, record::BatchInfo, space::Room};
+
+/// About what a tree takes.
+const BYTES_AN_ENTRY: u64 = 57;
 
 /// The trees in a store's directory.
 #[derive(Clone)]
@@ -28,8 +31,8 @@ impl Trees {
         Self(reader.0.clone())
     }
 
-    /// Stores the tree of a batch, in place of any earlier copy. Batches may come in any order. One
-    /// that the store does not have is left out.
+    /// Stores the tree of a batch, unless it is stored and intact. Batches may come in any order. One
+    /// that the store does not have is left out, and so is any while the disk is short of room (W32).
     pub fn add(&self, batch: &Batch) -> Result<(), Error> {
         self.add_held(&batch.clone().into())
     }
@@ -37,6 +40,20 @@ impl Trees {
     /// The same for a batch that may have bare parts. The tree of such a one proves positions, but does not
     /// say where any transaction is.
     pub fn add_held(&self, batch: &HeldBatch) -> Result<(), Error> {
+        self.add_unless(Room::Short, batch)
+    }
+
+    /// The same for a look-up that found no tree. Readers must not be able to bring a disk to its minimum.
+    pub fn add_for_look_up(&self, batch: &HeldBatch) {
+        // A disk that takes no trees is reported by whoever adds the new ones.
+        _ = self.add_unless(Room::Filling, batch);
+    }
+
+    fn add_unless(&self, too_little: Room, batch: &HeldBatch) -> Result<(), Error> {
+        let bytes = u64::from(batch.header().count) * BYTES_AN_ENTRY;
+        if self.0.directory.own_room_after(bytes) <= too_little {
+            return Ok(());
+        }
         let locations = match batch.whole() {
             Some(whole) => Locations::of(&self.0, whole)?,
             None => self.0.catalog().holds(batch.header().height).then(Locations::default),
@@ -96,25 +113,18 @@ impl Trees {
             last.take().filter(|it| it.indexes().contains(&index)).or_else(|| self.subtree(index));
         match last.as_ref().and_then(|subtree| subtree.entry(&self.0, index)) {
             Some(found) => Ok(Some(found)),
-            None => self.entry_from_batch(index, last.take()),
+            None => {
+                *last = None;
+                self.entry_from_batch(index)
+            }
         }
     }
 
-    /// Reads the whole batch, which marks it for repair if it is damaged. It stores the tree again,
-    /// unless that would only repeat the subtree that has just `failed`.
-    fn entry_from_batch(
-        &self,
-        index: u64,
-        failed: Option<Subtree>,
-    ) -> Result<Option<ProvedEntry>, Error> {
+    /// Reads the whole batch, which marks it for repair if it is damaged, and stores its tree again.
+    fn entry_from_batch(&self, index: u64) -> Result<Option<ProvedEntry>, Error> {
         let Some(height) = self.reader().height_of_index(index)? else { return Ok(None) };
         let Some(batch) = self.reader().batch(height)? else { return Ok(None) };
-        if let Ok(Some(locations)) = Locations::of(&self.0, &batch)
-            && failed.is_none_or(|it| it.blob != locations.blob)
-        {
-            // A disk that takes no trees is reported by whoever adds the new ones.
-            _ = files::write(&self.0, &batch.clone().into(), &locations);
-        }
+        self.add_for_look_up(&batch.clone().into());
         Ok(ProvedEntry::with_index(&batch, index))
     }
 
