@@ -77,7 +77,7 @@ pub use larkspur_proof::{Tc, Timeout};
 pub use process_nonce::ProcessNonce;
 pub use roll_call::Standing;
 pub use safety::{Advance, Appended, Safety, SafetySetup};
-pub use signer::{Signer, initial_safety_state, is_recovering, newest_headers};
+pub use signer::{Signer, highest_qc, initial_safety_state, is_recovering, newest_headers};
 pub use standby::{Standby, Wanted, epoch_of_disk};
 pub use tree::{BlockTree, Gap, Node};
 pub use verdicts::{Check, Checked, Finding};
