@@ -48,6 +48,7 @@ impl Client {
             newest_seen: Default::default(),
             searches: Default::default(),
             lookout: Default::default(),
+            streamed: Default::default(),
         });
         Ok(Self { network, driver: Arc::default(), runtime: Handle::current() })
     }

@@ -96,6 +96,7 @@ pub(crate) struct Network {
     pub newest_seen: watch::Sender<NewestSeen>,
     pub searches: Searches,
     pub lookout: tokio::sync::Mutex<crate::restart::Lookout>,
+    pub streamed: Mutex<crate::restart::Streamed>,
     pub runtime: Handle,
 }
 

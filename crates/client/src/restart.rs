@@ -1,21 +1,30 @@
 //! A holder's part in a restart (`docs/spec/restart.md`): noticing its window, and presenting
 //! pre-confirmations so that they keep their positions.
 
-use std::{convert::Infallible, time::Duration};
+mod streamed;
+
+use std::{
+    convert::Infallible,
+    sync::{Arc, MutexGuard},
+    time::Duration,
+};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use larkspur_api::Code;
 use larkspur_proof::{
-    Digest, Preconfirmation, Round, RoundHeader, SecretKey, TransactionDraft, Via,
+    Preconfirmation, Round, RoundHeader, SecretKey, Transaction, TransactionDraft, Via,
     restart::{Presentation, Window, Windows},
 };
 use tokio::time::{Instant, sleep};
 
-use crate::{Client, Error, ledger::POLL_EVERY};
+pub(crate) use self::streamed::Streamed;
+use crate::{Client, Error, ledger::POLL_EVERY, network::Network};
 
 /// How often a client's waits, all together, look for a window.
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 const PRESENTED_AT_ONCE: usize = 16;
+/// How often one payload is signed with another expiry. By default that finds a clock two hours off.
+const MAX_CORRECTIONS: u32 = 48;
 
 /// What a client has found of restarts.
 #[derive(Default)]
@@ -23,9 +32,25 @@ pub(crate) struct Lookout {
     windows: Windows,
     /// The newest round for which it has asked for closing proofs.
     asked_in: Round,
-    /// When a wait last looked, and the open window that was last found.
+    /// When a wait last looked, and the windows that were last found.
     looked_at: Option<Instant>,
-    open: Option<Window>,
+    found: Vec<Window>,
+    /// Held by the one wait that presents the streams' pre-confirmations.
+    presenting: Arc<tokio::sync::Mutex<()>>,
+}
+
+impl Network {
+    pub fn keep_streamed(&self, confirmed: Vec<Preconfirmation>) {
+        // No restart is possible on Ethereum.
+        if !confirmed.is_empty() && self.pinned.file().ledger.contract().is_none() {
+            let mut streamed = self.streamed();
+            confirmed.into_iter().for_each(|it| streamed.add(it));
+        }
+    }
+
+    fn streamed(&self) -> MutexGuard<'_, Streamed> {
+        self.streamed.lock().expect("nothing panics under this lock")
+    }
 }
 
 impl Client {
@@ -79,6 +104,16 @@ impl Client {
     /// A window that is open, for a caller that polls: it costs at most one small request a second
     /// while the committee works. It logs a warning for each new one. A failure gives the last answer.
     pub async fn open_window(&self) -> Option<Window> {
+        self.found_windows().await.into_iter().find(Window::is_open)
+    }
+
+    /// The same for the newest window of a restart that is not over, even if that has ended. Operators
+    /// cannot overlook what is presented late (Z10).
+    pub async fn newest_window(&self) -> Option<Window> {
+        self.found_windows().await.pop()
+    }
+
+    async fn found_windows(&self) -> Vec<Window> {
         let is_due = {
             let looked_at = &mut self.network.lookout.lock().await.looked_at;
             let is_due = looked_at.is_none_or(|at| at.elapsed() >= LOOK_EVERY);
@@ -92,14 +127,14 @@ impl Client {
         {
             self.look_for_a_window(&newest.header).await;
         }
-        self.network.lookout.lock().await.open.clone()
+        self.network.lookout.lock().await.found.clone()
     }
 
     pub(crate) async fn look_for_a_window(&self, newest: &RoundHeader) {
         let Ok(windows) = self.windows_if_stalled(newest).await else { return };
-        let found = windows.into_iter().find(Window::is_open);
-        let before = std::mem::replace(&mut self.network.lookout.lock().await.open, found.clone());
-        if let Some(window) = found.filter(|it| before.as_ref() != Some(it)) {
+        let before =
+            std::mem::replace(&mut self.network.lookout.lock().await.found, windows.clone());
+        for window in windows.iter().filter(|it| it.is_open() && !before.contains(it)) {
             tracing::warn!(
                 ends_ms = window.ends_ms(),
                 "the committee is being restarted: a pre-confirmation that has not settled is sure \
@@ -108,24 +143,40 @@ impl Client {
         }
     }
 
-    /// Runs beside a wait. It warns of a window, and presents `held` in it.
+    /// Runs beside a wait, and warns of a window. A wait for `held` presents that and then what streams
+    /// have had confirmed, and tries until it has succeeded. That counts for every later plan too.
     pub(crate) async fn mind_restarts(&self, held: Option<&Preconfirmation>) -> Infallible {
-        let mut presented_to = Digest::ZERO;
+        let (mut unpresented, mut has_failed) = (held, false);
         loop {
             sleep(LOOK_EVERY).await;
-            let plan = self.open_window().await.map(|window| window.terms.digest());
-            if let Some((plan, held)) = plan.filter(|it| *it != presented_to).zip(held) {
-                presented_to = plan;
-                match self.present(std::slice::from_ref(held)).await {
-                    Ok(round) => {
-                        tracing::info!(id = %held.id, %round, "presented a pre-confirmation")
-                    }
-                    Err(error) => {
-                        tracing::error!(id = %held.id, %error, "cannot present a pre-confirmation")
-                    }
+            let Some((window, held)) = self.newest_window().await.zip(held) else { continue };
+            let presenting = async {
+                if unpresented.is_some() {
+                    let round = self.present(std::slice::from_ref(held)).await?;
+                    tracing::info!(id = %held.id, %round, "presented a pre-confirmation");
+                    unpresented = None;
                 }
+                self.present_streamed(&window).await
+            };
+            if let Err(error) = presenting.await
+                && !std::mem::replace(&mut has_failed, true)
+            {
+                tracing::error!(id = %held.id, %error, "cannot present yet, and will try again");
             }
         }
+    }
+
+    async fn present_streamed(&self, window: &Window) -> Result<(), Error> {
+        let presenting = self.network.lookout.lock().await.presenting.clone();
+        let Ok(_turn) = presenting.try_lock() else { return Ok(()) };
+        let mut held = self.network.streamed().unsettled(window.first.settled_head);
+        let Some(last) = held.last().cloned() else { return Ok(()) };
+        // The id leaves the signature out, so what was sequenced may be a better copy.
+        let is_good = |it: &Transaction| it.verify_signed(self.committee()).is_ok();
+        held.retain(|it| it.transaction.as_ref().is_some_and(is_good));
+        self.present(&held).await?;
+        self.network.streamed().remove_through(&last);
+        Ok(())
     }
 
     /// Forces these pre-confirmations to the ledger, so that a restart keeps their positions. Each needs
@@ -166,19 +217,29 @@ impl Client {
     }
 
     /// Forces a ledger-only transaction with this payload, and returns its round. It outlasts a full
-    /// inbox and an unreachable ledger, so the payload may be forced more than once.
+    /// inbox, an unreachable ledger and a wrong clock, so the payload may be forced more than once.
     pub async fn force_payload(&self, payload: &[u8], key: &SecretKey) -> Result<Round, Error> {
-        let greatest_ms = self.committees().newest().parameters().max_lifetime_ms;
-        let lifetime = Duration::from_millis(u64::from(greatest_ms) / 2);
+        let step_ms = self.committees().newest().parameters().max_lifetime_ms / 2;
+        let (mut steps, mut corrections) = (1, 0);
         loop {
-            let draft = TransactionDraft { via: Via::Ledger, ..self.draft(payload, lifetime) };
-            match self.force(&draft.sign(key)).await {
+            let mut draft =
+                TransactionDraft { via: Via::Ledger, ..self.draft(payload, Duration::ZERO) };
+            draft.expiry_ms = draft.expiry_ms.saturating_add_signed(steps * i64::from(step_ms));
+            let error = match self.force(&draft.sign(key)).await {
                 Ok(forced) => return Ok(forced.position().round),
-                Err(error) if error.is_transient() && error.code() != Some(Code::ReadOnly) => {
+                Err(error) => error,
+            };
+            // The ledger was slow to answer, or its time is not ours.
+            steps += match error.code() {
+                Some(Code::Expired | Code::ClockAhead) if corrections < MAX_CORRECTIONS => 1,
+                Some(Code::LifetimeTooLong) if corrections < MAX_CORRECTIONS => -1,
+                code if error.is_transient() && code != Some(Code::ReadOnly) => {
                     sleep(POLL_EVERY).await;
+                    continue;
                 }
-                Err(error) => return Err(error),
-            }
+                _ => return Err(error),
+            };
+            corrections += 1;
         }
     }
 }

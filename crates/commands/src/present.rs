@@ -1,13 +1,14 @@
 //! A holder's part in a restart: hearing of its window, and presenting pre-confirmations (Z3).
 
 use std::{
+    collections::{BTreeSet, HashMap},
     path::{Path, PathBuf},
     time::Duration,
 };
 
 use anyhow::{Context, anyhow};
 use larkspur_client::{Client, Options};
-use larkspur_proof::{Preconfirmation, restart::Window};
+use larkspur_proof::{Preconfirmation, TxId, restart::Window};
 use serde_json::{Value, json};
 
 use crate::{
@@ -17,11 +18,13 @@ use crate::{
 };
 
 const POLL: Duration = Duration::from_millis(250);
+const LOOK_EVERY: Duration = Duration::from_secs(1);
 
 /// For holders: present pre-confirmations while a window is open, so that they keep their positions
 ///
 /// It forces each that has not settled to the ledger, with its transaction, which must be in the file
-/// or in NAME.lktx beside it. It needs no key, and is safe to run again. Afterwards, `larkspur settle`
+/// or in NAME.lktx beside it. An ordered transaction's predecessors go too, if their files are in the same
+/// directory. It needs no key, and is safe to run again. Afterwards, `larkspur settle`
 /// turns them into settlement proofs as usual.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  larkspur restart present payments/")]
@@ -37,14 +40,15 @@ pub struct Args {
 pub async fn run(args: Args, output: Output) -> Result {
     let client = user::connect(&args.committee, Options::default())?;
     require_stand_in(&client)?;
-    let files = user::list(args.paths, &["lkpc"])?;
+    let mut files = user::list(args.paths, &["lkpc"])?;
     let windows = client.restart_windows().await.map_err(explain)?;
-    let Some(window) = windows.iter().find(|it| it.is_open()) else {
-        let why = windows.last().map_or("no restart is under way".into(), |it| describe(it).1);
-        return Err(Failure::new(Exit::Refused, anyhow!("nothing was presented: {why}"))
+    let Some(window) = windows.iter().rfind(|it| it.is_open()).or(windows.last()) else {
+        let error = anyhow!("nothing was presented: no restart is under way");
+        return Err(Failure::new(Exit::Refused, error)
             .advise("`larkspur settle` shows what becomes of these"));
     };
     output.progress(describe(window).1);
+    files.extend(predecessors(&files, window, &client));
     let head = window.first.settled_head;
     // One bad file must not cost the others their window.
     let (mut held, mut failures, mut settled) = (Vec::new(), Vec::new(), 0);
@@ -88,7 +92,7 @@ pub fn require_stand_in(client: &Client) -> Result {
 }
 
 /// `held`, verified and with its transaction.
-pub(crate) async fn presentable(
+async fn presentable(
     file: &Path,
     held: Preconfirmation,
     client: &Client,
@@ -119,9 +123,110 @@ async fn present_in(window: &Window, held: &[Preconfirmation], client: &Client) 
     let windows = client.restart_windows().await.map_err(explain)?;
     let last = windows.into_iter().find(|it| it.terms == window.terms).and_then(|it| it.last);
     (last.is_none_or(|last| round <= last.round).then_some(()))
-        .context("the window ended before all were presented")
+        .context("the restart has been told of them, but its window ended first")
         .map_err(|error| Failure::new(Exit::Refused, error))
-        .advise("tell the operators at once, before they sign")
+        .advise("tell the operators at once. Until they have signed, a new plan keeps these too")
+}
+
+/// The files of the unsettled transactions that these were signed to follow, in turn (S6). Each is sought
+/// in its successor's directory.
+fn predecessors(files: &[PathBuf], window: &Window, client: &Client) -> Vec<PathBuf> {
+    let known = client.committees();
+    let link = |file: &PathBuf| {
+        let held = settle::read(file, &known).ok();
+        let held = held.filter(|it| it.position() >= window.first.settled_head)?;
+        Some((held.id, with_transaction(file, held).transaction.and_then(|it| it.after())))
+    };
+    let given = Vec::from_iter(files.iter().filter_map(|file| Some((file, link(file)?))));
+    let mut seen = BTreeSet::from_iter(given.iter().map(|(_, (id, _))| *id));
+    let (mut directories, mut found) = (HashMap::new(), Vec::new());
+    for (file, (_, mut wanted)) in given {
+        let directory = file.parent().filter(|it| *it != "").unwrap_or(Path::new("."));
+        while let Some(id) = wanted.filter(|id| !seen.contains(id)) {
+            let by_id = directories.entry(directory).or_insert_with(|| {
+                let all = user::list(vec![directory.into()], &["lkpc"]).unwrap_or_default();
+                let links =
+                    all.into_iter().filter_map(|it| link(&it).map(|(id, after)| (id, (it, after))));
+                HashMap::<TxId, _>::from_iter(links)
+            });
+            let Some((file, after)) = by_id.remove(&id) else { break };
+            seen.insert(id);
+            found.push(file);
+            wanted = after;
+        }
+    }
+    found
+}
+
+/// What a wait has presented (Z9). That counts for every later plan too.
+#[derive(Default)]
+pub(crate) struct Presenter {
+    presented: BTreeSet<PathBuf>,
+    /// A failure is logged only once.
+    has_failed: BTreeSet<PathBuf>,
+}
+
+impl Presenter {
+    /// If a restart is under way, presents those of `files` that it has not yet, with their predecessors.
+    /// The wait goes on after a failure, and calls this again.
+    pub(crate) async fn present(&mut self, files: &[PathBuf], client: &Client) {
+        let Some(window) = client.newest_window().await else { return };
+        let mut files =
+            Vec::from_iter(files.iter().filter(|it| !self.presented.contains(*it)).cloned());
+        files.extend(predecessors(&files, &window, client));
+        let (mut whole, mut names) = (Vec::new(), Vec::new());
+        for file in files {
+            let read = async {
+                presentable(&file, settle::read(&file, &client.committees())?, client).await
+            };
+            match read.await {
+                Ok(held) => {
+                    whole.push(held);
+                    names.push(file);
+                }
+                Err(_) if !self.has_failed.insert(file.clone()) => {}
+                Err(_) => {
+                    tracing::error!(file = %file.display(), "cannot present it: see `larkspur restart present`")
+                }
+            }
+        }
+        let Some(first) = names.first() else { return };
+        match client.present(&whole).await {
+            Ok(_) => {
+                tracing::warn!("presented {} pre-confirmations to the restart", whole.len());
+                self.presented.extend(names);
+            }
+            Err(_) if !self.has_failed.insert(first.clone()) => {}
+            Err(error) => tracing::error!(%error, "cannot present yet, and will try again"),
+        }
+    }
+}
+
+/// Runs a wait for the pre-confirmation in `file`. That presents only the one, so this presents its
+/// predecessors meanwhile.
+pub(crate) async fn with_predecessors<T>(
+    file: &Path,
+    client: &Client,
+    wait: impl Future<Output = T>,
+) -> T {
+    let presenting = async {
+        let window = loop {
+            tokio::time::sleep(LOOK_EVERY).await;
+            if let Some(window) = client.newest_window().await {
+                break window;
+            }
+        };
+        let (files, mut presenter) =
+            (predecessors(&[file.into()], &window, client), Presenter::default());
+        loop {
+            presenter.present(&files, client).await;
+            tokio::time::sleep(LOOK_EVERY).await;
+        }
+    };
+    tokio::select! {
+        ended = wait => ended,
+        never = presenting => never,
+    }
 }
 
 /// A window, for programs and for people.

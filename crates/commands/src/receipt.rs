@@ -15,7 +15,7 @@ use tokio::time::timeout;
 
 use crate::{
     common::{Advise, Exit, Failure, Output, Result, TrustArgs, once_caught_up},
-    settle,
+    present, settle,
     user::{self, Document, OutArgs, Promise, Settlement},
 };
 
@@ -72,7 +72,8 @@ pub async fn run(args: Args, output: Output) -> Result {
             (proof, None)
         }
         None => {
-            let proof = args.fetch(&client, &transaction, held, output).await?;
+            let fetch = args.fetch(&client, &transaction, held, output);
+            let proof = present::with_predecessors(file, &client, fetch).await?;
             let round = first_round(&client, &proof).await;
             (proof, round)
         }

@@ -86,7 +86,7 @@ pub async fn settle(
     let mut held = Vec::from_par_iter(files.par_iter().map(|it| read(it, &known)))
         .into_iter()
         .collect::<Result<Vec<_>>>()?;
-    let mut presented_to = None;
+    let mut presenter = present::Presenter::default();
     loop {
         let mut proofs = Vec::new();
         let outcome = once_caught_up(async || client.settle_into(&held, &mut proofs).await).await;
@@ -102,29 +102,8 @@ pub async fn settle(
         if files.is_empty() || !waits {
             return Ok(files);
         }
-        if let Some(window) = client.open_window().await
-            && presented_to.replace(window.terms) != Some(window.terms)
-        {
-            present_all(client, &files, &held).await;
-        }
+        presenter.present(&files, client).await;
         tokio::time::sleep(POLL_INTERVAL).await;
-    }
-}
-
-/// A wait presents what it waits for (Z3). It goes on after a failure, as a position may be kept anyway.
-async fn present_all(client: &Client, files: &[PathBuf], held: &[Preconfirmation]) {
-    let mut whole = Vec::new();
-    for (file, one) in files.iter().zip(held) {
-        match present::presentable(file, one.clone(), client).await {
-            Ok(one) => whole.push(one),
-            Err(_) => {
-                tracing::error!(file = %file.display(), "cannot present it: see `larkspur restart present`")
-            }
-        }
-    }
-    match client.present(&whole).await {
-        Ok(_) => tracing::warn!("presented {} pre-confirmations to the restart", whole.len()),
-        Err(error) => tracing::error!(%error, "cannot present: see `larkspur restart present`"),
     }
 }
 

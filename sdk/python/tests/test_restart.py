@@ -118,6 +118,9 @@ async def lose_the_disks(dev, client):
         await pay()
         await asyncio.sleep(0.05)
     held = [await pay() for _ in range(5)]
+    stream = client.stream(KEY)
+    for payload in (b"cancel", b"place"):
+        held.append((await (await stream.send(stream.sign(payload)))).preconfirmation)
     for number, pid in enumerate(dev.pids[:4]):
         os.kill(pid, signal.SIGKILL)
         await asyncio.sleep(0.1)
@@ -127,7 +130,7 @@ async def lose_the_disks(dev, client):
 
 
 async def restart(dev, client, stack):
-    left, waited, presented, *theirs = await lose_the_disks(dev, client)
+    left, waited, presented, *theirs, cancel, place = await lose_the_disks(dev, client)
     files = [dev.dir / f"{number}.lkpc" for number in range(3)]
     for file, held in zip(files, [*theirs, left], strict=True):
         file.write_bytes(held.encoded)
@@ -143,6 +146,7 @@ async def restart(dev, client, stack):
     )
     stack.callback(lambda: typescript.returncode is None and typescript.kill())
     waiting, operators = asyncio.create_task(client.wait_settled(waited)), Operators(dev)
+    waiting_in_stream = asyncio.create_task(client.wait_settled(place))
 
     assert await client.restart_windows() == []
     await operators.announce()
@@ -155,6 +159,8 @@ async def restart(dev, client, stack):
 
     proof = await waiting
     assert proof.position == waited.position and proof.header != waited.certified.header
+    assert (await waiting_in_stream).position == place.position
+    assert [proof.position for proof in await client.settle([cancel])] == [cancel.position]
     assert await client.restart_windows() == []
     # The new members refuse until they have caught up.
     while True:

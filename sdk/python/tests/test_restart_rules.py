@@ -1,6 +1,7 @@
 """A holder's rules for restarts (Z9), against scripted ledgers."""
 
 import asyncio
+import time
 from contextlib import AsyncExitStack
 from types import SimpleNamespace
 from unittest.mock import AsyncMock
@@ -23,7 +24,7 @@ from test_following import (
     streams,
 )
 
-from larkspur import NotYetKnown, Order, Position, SafetyViolation, SenderKey, Wallet
+from larkspur import NotYetKnown, Order, Position, Refusal, SafetyViolation, SenderKey, Wallet
 from larkspur._crypto import SIG, tagged, tagged_hash
 from larkspur._restart import Restarts
 from larkspur.v1 import ledger_pb2
@@ -75,6 +76,38 @@ async def test_a_wait_presents_in_time_in_the_shortest_window(monkeypatch):
     async with asyncio.timeout(60), restarts.minding(HELD):
         round, transaction = await taken.get()
     assert round == 4 and transaction.payload.endswith(HELD.encoded)
+
+
+@pytest.mark.parametrize("code", ["expired", "clock_ahead", "read_only", "malformed"])
+async def test_a_wait_presents_again_after_a_refusal(monkeypatch, code):
+    restarts, taken = stalled_ledger(monkeypatch)
+    force, refusals = restarts.force, [Refusal(code, "no")]
+
+    async def refuse_once(transaction):
+        if refusals:
+            raise refusals.pop()
+        return await force(transaction)
+
+    restarts.force = refuse_once
+    async with asyncio.timeout(10), restarts.minding(HELD):
+        _, transaction = await taken.get()
+    assert transaction.payload.endswith(HELD.encoded)
+
+
+@pytest.mark.parametrize("error_ms", [-600_000, 600_000])
+async def test_a_holder_whose_clock_is_wrong_can_present(monkeypatch, error_ms):
+    restarts, taken = stalled_ledger(monkeypatch)
+    force = restarts.force
+
+    async def by_the_ledgers_clock(transaction):
+        left_ms = transaction.expiry_ms - time.time_ns() // 1_000_000 - error_ms
+        if not 0 <= left_ms <= FIRST.committee.parameters.max_lifetime_ms:
+            raise Refusal("expired" if left_ms < 0 else "lifetime_too_long", "no")
+        return await force(transaction)
+
+    restarts.force = by_the_ledgers_clock
+    await restarts.present(HELD)
+    assert taken.qsize() == 1
 
 
 async def test_a_wallet_that_waits_for_the_ledger_warns_of_a_window(monkeypatch, caplog):

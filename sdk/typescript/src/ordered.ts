@@ -17,6 +17,7 @@ import { ID_BYTES, type Transaction } from "./proof/transaction.js";
 import { asRefusal, isFinal, Refusal } from "./refusal.js";
 import { defaultLifetimeMs, draft, payloadBytes, RemoteSender, type Sender } from "./sender.js";
 import type { Slots } from "./slots.js";
+import { Streamed } from "./streamed.js";
 import type { Call } from "./transport.js";
 
 const TICK_MS = 20;
@@ -264,6 +265,9 @@ export class OrderedStream {
         this.#leaves = 0;
         this.#isProbing &&= url !== this.#url;
         this.#carrier.members.onConfirmed(url);
+        // No restart is possible on Ethereum.
+        const { committee } = this.#carrier;
+        if (!committee.ledger.contract) Streamed.of(committee).add(preconfirmation);
         this.#end(item, { status: "confirmed", preconfirmation });
         this.#advance();
       },

@@ -7,11 +7,13 @@ import { decodeFile, encodeFile, type Hex, u32 } from "./proof/codec.js";
 import { ed25519Holds, hash, tagged } from "./proof/crypto.js";
 import type { Committees } from "./proof/epochs.js";
 import { ensure, ProofError } from "./proof/error.js";
+import type { Position } from "./proof/position.js";
 import type { Preconfirmation } from "./proof/preconfirmation.js";
 import type { FinalRound, Inbox, LedgerProof } from "./proof/settlement.js";
 import type { Transaction } from "./proof/transaction.js";
 import { isFinal, Refusal } from "./refusal.js";
 import { Sender } from "./sender.js";
+import { Streamed } from "./streamed.js";
 import { Scope, sleep } from "./time.js";
 
 /** How often a client's waits, all together, look for a window. */
@@ -25,6 +27,15 @@ const STALLED_ROUNDS = 3n;
 /** A presentation's last piece is at most this many rounds after its first. */
 const MAX_ROUNDS = 64n;
 const PIECE_OVERHEAD_BYTES = 17;
+const PRESENTED_AT_ONCE = 16;
+/** How often one payload is signed with another expiry. By default that finds a clock two hours off. */
+const MAX_CORRECTIONS = 48;
+/** The ledger was slow to answer, or its time is not ours. */
+const CORRECTIONS = new Map([
+  ["expired", 1],
+  ["clock_ahead", 1],
+  ["lifetime_too_long", -1],
+]);
 
 /** The time in which holders may present their pre-confirmations to one restart. */
 export interface RestartWindow {
@@ -84,6 +95,8 @@ export class Restarts {
   #reading: Promise<unknown> = Promise.resolve();
   #lookAtMs = 0;
   #open: RestartWindow | undefined;
+  /** The settled head, while a restart is under way. */
+  #head: Position | undefined;
 
   constructor(committees: Committees, source: RestartSource) {
     this.#committees = committees;
@@ -145,6 +158,7 @@ export class Restarts {
     const windows =
       newest && (await this.#windowsIfStalled(newest, options).catch(() => undefined));
     if (!windows) return;
+    this.#head = windows.length > 0 ? newest.settledHead : undefined;
     const [before, open] = [this.#open, windows.find(({ isOpen }) => isOpen)];
     this.#open = open;
     if (!open || open.plan === before?.plan) return;
@@ -154,7 +168,11 @@ export class Restarts {
     );
   }
 
-  /** Runs a wait. Meanwhile it warns of a window, and presents `held` in it. */
+  /**
+   * Runs a wait, and meanwhile warns of a window. A wait for `held` presents that and then what streams
+   * have had confirmed, and tries until it has succeeded. It does so after the window too, as operators
+   * cannot overlook that (Z10).
+   */
   async minding<T>(
     held: Preconfirmation | undefined,
     signal: AbortSignal | undefined,
@@ -166,7 +184,7 @@ export class Restarts {
   }
 
   async #mind(held: Preconfirmation | undefined, signal: AbortSignal): Promise<void> {
-    let presentedTo: Hex | undefined;
+    let [isPresented, hasFailed] = [false, false];
     for (await sleep(LOOK_EVERY_MS, signal); !signal.aborted; await sleep(LOOK_EVERY_MS, signal)) {
       if (Date.now() >= this.#lookAtMs) {
         this.#lookAtMs = Date.now() + LOOK_EVERY_MS;
@@ -174,11 +192,31 @@ export class Restarts {
           signal,
         });
       }
-      if (!held || !this.#open || this.#open.plan === presentedTo) continue;
-      presentedTo = this.#open.plan;
-      await this.present(held, signal).catch((error: unknown) => {
-        if (!signal.aborted) console.error(`larkspur: cannot present ${held.id}:`, error);
-      });
+      const head = this.#head;
+      if (!held || !head) continue;
+      try {
+        if (!isPresented) await this.present(held, signal);
+        isPresented = true;
+        await this.#presentStreamed(head, signal);
+      } catch (error) {
+        if (hasFailed || signal.aborted) continue;
+        console.error(`larkspur: cannot present ${held.id} yet, and will try again:`, error);
+        hasFailed = true;
+      }
+    }
+  }
+
+  async #presentStreamed(head: Position, signal: AbortSignal): Promise<void> {
+    const streamed = Streamed.of(this.#committees.pinned);
+    if (streamed.isBeingPresented) return;
+    streamed.isBeingPresented = true;
+    try {
+      for (let some; (some = streamed.oldestUnsettled(head, PRESENTED_AT_ONCE)).length > 0;) {
+        await Promise.all(some.map((each) => this.present(each, signal)));
+        streamed.remove(some);
+      }
+    } finally {
+      streamed.isBeingPresented = false;
     }
   }
 
@@ -200,13 +238,19 @@ export class Restarts {
   }
 
   async #force(payload: Uint8Array, sender: Sender, signal?: AbortSignal): Promise<bigint> {
-    for (; ; await sleep(RETRY_MS, signal)) {
-      const signed = sender.sign(this.#committees.newest, payload, { ledgerOnly: true });
+    const committee = this.#committees.newest;
+    const stepMs = committee.parameters.maxLifetimeMs >>> 1;
+    for (let [steps, corrections] = [1, 0]; ;) {
+      const expiryMs = BigInt(Date.now() + steps * stepMs);
+      const signed = sender.sign(committee, payload, { ledgerOnly: true, expiryMs });
       try {
         return (await this.#source.force(signed, { signal })).position.round;
       } catch (error) {
-        if (!(error instanceof Refusal) || isFinal(error) || error.code === "read_only")
-          throw error;
+        if (!(error instanceof Refusal)) throw error;
+        const correction = CORRECTIONS.get(error.code);
+        if (correction && corrections++ < MAX_CORRECTIONS) steps += correction;
+        else if (isFinal(error) || error.code === "read_only") throw error;
+        else await sleep(RETRY_MS, signal);
       }
     }
   }

@@ -7,6 +7,7 @@ import { setImmediate } from "node:timers/promises";
 import * as sdk from "@larkspur/sdk";
 
 import { ed25519Signer } from "../dist/node/primitives.js";
+import { OrderedStream } from "../dist/ordered.js";
 import { u32, u64 } from "../dist/proof/codec.js";
 import { hash, tagged } from "../dist/proof/crypto.js";
 import { decodeSettlementProof } from "../dist/proof/settlement.js";
@@ -75,6 +76,53 @@ test("a wait presents in time in the shortest window", async (t) => {
   await new Restarts(trusted("1"), stalledLedger(taken)).minding(held, undefined, () => pass(t));
   assert.deepEqual([taken.map(({ round }) => round), warn.mock.callCount()], [[4n], 1]);
   assert.ok(taken[0].payload.subarray(-held.bytes.length).equals(held.bytes));
+});
+
+for (const code of ["expired", "clock_ahead", "read_only", "malformed"]) {
+  test(`a wait presents again after the refusal ${code}`, async (t) => {
+    t.mock.timers.enable({ apis: ["setTimeout", "Date"], now: Date.now() });
+    for (const level of ["warn", "error"]) t.mock.method(console, level, () => {});
+    const taken = [];
+    const ledger = stalledLedger(taken);
+    const refuse = () => Promise.reject(new sdk.Refusal(code, "no"));
+    t.mock.method(ledger, "force", refuse, { times: 1 });
+    await new Restarts(trusted("1"), ledger).minding(held, undefined, () => pass(t));
+    assert.equal(taken.length, 1);
+  });
+}
+
+for (const errorMs of [-600_000, 600_000]) {
+  test(`a holder can present although its clock is ${errorMs} ms off`, async () => {
+    const taken = [];
+    const ledger = stalledLedger(taken);
+    const force = async (transaction) => {
+      const leftMs = Number(transaction.expiryMs) - Date.now() - errorMs;
+      if (leftMs >= 0 && leftMs <= first.parameters.maxLifetimeMs) return ledger.force(transaction);
+      throw new sdk.Refusal(leftMs < 0 ? "expired" : "lifetime_too_long", "no");
+    };
+    await new Restarts(trusted("1"), { ...ledger, force }).present(held);
+    assert.equal(taken.length, 1);
+  });
+}
+
+test("a wait presents what a stream has had confirmed, and only once", async (t) => {
+  t.mock.timers.enable({ apis: ["setTimeout", "Date"], now: Date.now() });
+  t.mock.method(console, "warn", () => {});
+  const members = { urls: ["a"], all: ["a"], onConfirmed() {} };
+  const slots = { tryAcquire: () => true, release() {} };
+  const call = (_, transaction) => {
+    const confirmed = { ...held, transaction, bytes: transaction.bytes };
+    return { result: Promise.resolve(confirmed), cancel() {} };
+  };
+  const carrier = { committee: first, members, slots, call, maxInFlight: 1 };
+  const stream = new OrderedStream(carrier, new sdk.Sender(), 30_000);
+  const { preconfirmation } = await stream.submit(stream.sign("cancel"));
+
+  const taken = [];
+  const restarts = new Restarts(trusted("1"), stalledLedger(taken));
+  const passing = pass(t);
+  await Promise.all([0, 1].map(() => restarts.minding(held, undefined, () => passing)));
+  assert.equal(taken.filter(({ payload }) => payload.includes(preconfirmation.bytes)).length, 1);
 });
 
 test("a wallet that waits for the ledger warns of a window", async (t) => {

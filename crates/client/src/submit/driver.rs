@@ -225,6 +225,7 @@ impl Task {
         let gauges = Gauges { ready, in_flight: self.router.in_flight() };
         self.gauges.send_if_modified(|old| mem::replace(old, gauges).ready != ready);
 
+        self.network.keep_streamed(std::mem::take(&mut self.router.streamed));
         let mut ended = self.router.ended.drain(..).peekable();
         let mut answers = Vec::new();
         while let Some(((reply, token), id, outcome)) = ended.next() {

@@ -10,6 +10,7 @@ mod link;
 mod member;
 mod providers;
 mod reading;
+mod restarts;
 mod search;
 mod stage;
 mod submitting;

@@ -111,7 +111,8 @@ pub async fn run(args: Args, output: Output) -> Result {
                     output.progress(present::describe(&window).1);
                 }
                 if waits {
-                    let proof = client.wait_honoured(&preconfirmation).await;
+                    let wait = client.wait_honoured(&preconfirmation);
+                    let proof = present::with_predecessors(path, &client, wait).await;
                     args.show(&Inclusion::Settled(proof.map_err(user::explain)?), output)?;
                 }
                 return Ok(());

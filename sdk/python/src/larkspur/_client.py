@@ -129,7 +129,14 @@ class Client(Settling, Fates):
         expect(lifetime_ms, int, "lifetime_ms", "a whole number")
         if not 0 < lifetime_ms <= self.committee.parameters.max_lifetime_ms:
             raise ValueError("lifetime_ms must be from 1 to the network's max_lifetime_ms")
-        return OrderedStream(self._members, key, lifetime_ms, self._admit_to, self._on_end_in)
+        return OrderedStream(
+            self._members,
+            key,
+            lifetime_ms,
+            self._admit_to,
+            self._on_end_in,
+            self._restarts.streamed,
+        )
 
     async def _admit(self, transaction: Transaction) -> None:
         self._catch_up.check_running()

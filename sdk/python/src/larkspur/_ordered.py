@@ -20,6 +20,7 @@ from ._chain import Preconfirmation
 from ._errors import Refusal
 from ._members import Members
 from ._stream import Attempt
+from ._streamed import Streamed
 from ._submit import IN_DOUBT, PERMANENT, Confirmed, Outcome, Refused, Unknown, pause_after_s
 from ._transaction import ID_BYTES, Draft, RemoteKey, SenderKey, Transaction, draft
 
@@ -65,9 +66,10 @@ class OrderedStream:
         lifetime_ms: int,
         admit: Callable[["OrderedStream", Transaction], Awaitable[None]],
         release: Callable[["OrderedStream"], None],
+        streamed: Streamed,
     ) -> None:
         self._members, self._key, self._lifetime_ms = members, key, lifetime_ms
-        self._admit, self._release = admit, release
+        self._admit, self._release, self._streamed = admit, release, streamed
         self._loop = asyncio.get_running_loop()
         self._is_broken = False
         self._last_signed: Draft | None = None
@@ -243,6 +245,9 @@ class OrderedStream:
         if isinstance(answer, Preconfirmation):
             self._window += 1
             self._is_probing &= attempt.member != self._member
+            # No restart is possible on Ethereum.
+            if not self._members.verifier.committee.contract:
+                self._streamed.add(answer)
             self._end(item, Confirmed(item.transaction, answer))
         else:
             self._on_refusal(item, attempt, answer, was_head)

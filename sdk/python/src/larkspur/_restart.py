@@ -10,11 +10,12 @@ from typing import Self
 
 from ._chain import Preconfirmation
 from ._crypto import require_ed25519, tagged, tagged_hash
-from ._encoding import Reader, decode, encode_file
+from ._encoding import Position, Reader, decode, encode_file
 from ._epochs import Committees
 from ._errors import Invalid, LarkspurError, Refusal, require
 from ._ledger import FinalRound, Inbox, InclusionStatus
 from ._rpc import as_refusal
+from ._streamed import Streamed
 from ._transaction import SenderKey, Transaction
 
 # How often a client's waits, all together, look for a window.
@@ -26,6 +27,11 @@ _STALLED_ROUNDS = 3
 # A presentation's last piece is at most this many rounds after its first.
 _MAX_ROUNDS = 64
 _PIECE_OVERHEAD_BYTES = 17
+_PRESENTED_AT_ONCE = 16
+# How often one payload is signed with another expiry. By default that finds a clock two hours off.
+_MAX_CORRECTIONS = 48
+# The ledger was slow to answer, or its time is not ours.
+_CORRECTIONS = {"expired": 1, "clock_ahead": 1, "lifetime_too_long": -1}
 
 _log = logging.getLogger("larkspur")
 
@@ -78,11 +84,15 @@ class Restarts:
     inbox: Callable[[int], Awaitable[Inbox]]
     learn_closing_proofs: Callable[[], Awaitable[None]]
     force: Callable[[Transaction], Awaitable[InclusionStatus]]
+    streamed: Streamed = field(default_factory=Streamed)
     _windows: list[RestartWindow] = field(default_factory=list)
     _last_read: int = 0
     _reading: asyncio.Lock = field(default_factory=asyncio.Lock)
     _look_at: float = 0.0
     _open: RestartWindow | None = None
+    # The settled head, while a restart is under way.
+    _head: Position | None = None
+    _presenting_streamed: asyncio.Lock = field(default_factory=asyncio.Lock)
 
     async def windows(self, newest: FinalRound) -> list[RestartWindow]:
         """Those that are neither void nor carried out, in the order of their notices."""
@@ -130,6 +140,7 @@ class Restarts:
         """Logs a warning for each new window that is open."""
         with suppress(Refusal):
             windows = await self.windows_if_stalled(newest) if newest else []
+            self._head = newest.settled_head if newest and windows else None
             before, self._open = self._open, next((it for it in windows if it.is_open), None)
             if self._open and self._open != before:
                 _log.warning(
@@ -140,7 +151,11 @@ class Restarts:
 
     @asynccontextmanager
     async def minding(self, held: Preconfirmation | None) -> AsyncIterator[None]:
-        """Runs beside a wait. It warns of a window, and presents `held` in it."""
+        """Runs beside a wait, and warns of a window.
+
+        A wait for `held` presents that and then what streams have had confirmed, and tries until it
+        has succeeded. It does so after the window too, as operators cannot overlook that (Z10).
+        """
         task = asyncio.create_task(self._mind(held))
         try:
             yield
@@ -149,19 +164,30 @@ class Restarts:
             await asyncio.gather(task, return_exceptions=True)
 
     async def _mind(self, held: Preconfirmation | None) -> None:
-        presented_to = None
+        is_presented = has_failed = False
         while True:
             await asyncio.sleep(_LOOK_EVERY_S)
             if time.monotonic() >= self._look_at:
                 self._look_at = time.monotonic() + _LOOK_EVERY_S
                 with suppress(Refusal):
                     await self.look(await self.final_round())
-            if held and self._open and self._open.plan != presented_to:
-                presented_to = self._open.plan
-                try:
+            if held is None or (head := self._head) is None:
+                continue
+            try:
+                if not is_presented:
                     await self.present(held)
-                except LarkspurError as error:
-                    _log.error("cannot present %s: %s", held, error)
+                    is_presented = True
+                await self._present_streamed(head)
+            except LarkspurError as error:
+                if not has_failed:
+                    _log.error("cannot present %s yet, and will try again: %s", held, error)
+                has_failed = True
+
+    async def _present_streamed(self, head: Position) -> None:
+        async with self._presenting_streamed:
+            while some := self.streamed.oldest_unsettled(head, _PRESENTED_AT_ONCE):
+                await asyncio.gather(*map(self.present, some))
+                self.streamed.remove(some)
 
     async def present(self, held: Preconfirmation) -> int:
         """Returns the round of its last piece."""
@@ -182,11 +208,17 @@ class Restarts:
             yield encode_file(b"LKRH", 1, *numbers, piece)
 
     async def _force(self, payload: bytes, key: SenderKey) -> int:
+        committee, steps, corrections = self.committees.newest, 1, 0
+        step_ms = committee.parameters.max_lifetime_ms // 2
         while True:
             try:
-                signed = key.sign(self.committees.newest, payload, ledger_only=True)
+                expiry_ms = time.time_ns() // 1_000_000 + steps * step_ms
+                signed = key.sign(committee, payload, ledger_only=True, expiry_ms=expiry_ms)
                 return (await self.force(signed)).position.round
             except Refusal as refusal:
+                if refusal.code in _CORRECTIONS and corrections < _MAX_CORRECTIONS:
+                    steps, corrections = steps + _CORRECTIONS[refusal.code], corrections + 1
+                    continue
                 if refusal.retry.is_final or refusal.code == "read_only":
                     raise
             await asyncio.sleep(_RETRY_S)
