@@ -153,6 +153,17 @@ impl<'a> Bridge<'a> {
         Outcome::Kept
     }
 
+    /// The kept transactions that were signed to follow one which has no earlier position (S6). For this,
+    /// the `settled` ids of [`Self::new`] must cover the predecessors too.
+    pub fn without_predecessors(&self) -> Vec<(Position, TxId)> {
+        let all = self.anchors.values().flat_map(|Anchor { header, transactions }| {
+            transactions.iter().map(|(&entry, it)| (header.first.plus(entry), it))
+        });
+        all.filter(|(slot, it)| it.after().is_some_and(|id| !self.has_position_before(&id, *slot)))
+            .map(|(slot, it)| (slot, *it.id()))
+            .collect()
+    }
+
     /// Whether a batch with the positions and the log time of `header` fits between the anchors.
     fn has_room_for(&self, header: &Header) -> bool {
         let time_ms = header.log_time_ms;
@@ -226,8 +237,8 @@ impl<'a> Bridge<'a> {
         builder.batches
     }
 
-    /// Unique positions (G5): whether the transaction in this forced slot has an earlier position.
-    fn is_void(&self, id: &TxId, slot: Position) -> bool {
+    /// Whether a transaction has a position before `slot`. A forced slot of its own is then void (G5).
+    fn has_position_before(&self, id: &TxId, slot: Position) -> bool {
         let key = IdKey::of(id);
         let is_earlier = |of: &HashMap<_, Position>| of.get(&key).is_some_and(|it| *it < slot);
         self.settled.contains(&key) || is_earlier(&self.kept) || is_earlier(&self.forced)
@@ -261,7 +272,8 @@ impl Builder<'_> {
         }
         let forced = codec::length(transactions.len());
         let is_void = |&entry: &u32| {
-            self.bridge.is_void(transactions[entry as usize].id(), span.first.plus(entry))
+            self.bridge
+                .has_position_before(transactions[entry as usize].id(), span.first.plus(entry))
         };
         let voids = (0..forced).filter(is_void).collect();
         let filler =
@@ -291,5 +303,38 @@ impl Builder<'_> {
             (self.bridge.committee.network(), self.first_salt.wrapping_add(index));
         TransactionDraft { network, via: Via::Committee, expiry_ms, salt, payload: &[] }
             .sign(&self.filler_key)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use larkspur_proof::fixtures::Fixture;
+
+    use super::*;
+
+    /// How many transactions lack their predecessors, once these slots of a stream of two are kept.
+    fn without_predecessors(kept: &[u32]) -> usize {
+        let fixture = Fixture::new(4);
+        let first = fixture.transaction(0, 9_000);
+        let (network, via) = (fixture.committee.network(), Via::After(*first.id()));
+        let draft = TransactionDraft { network, via, expiry_ms: 9_000, salt: 0, payload: b"" };
+        let batch = fixture.log().append(1_000, vec![first, draft.sign(&fixture.sender)]);
+        let mut bridge = Bridge::new(&fixture.committee, None, Vec::new(), &[]).unwrap();
+        for &entry in kept {
+            let own = batch.entries.slot(entry).unwrap();
+            assert_eq!(bridge.keep(batch.header(), (entry, own.id()), Some(own)), Outcome::Kept);
+        }
+        bridge.without_predecessors().len()
+    }
+
+    #[test]
+    fn a_stream_keeps_its_order_however_it_is_presented() {
+        assert_eq!([&[0][..], &[0, 1], &[1, 0]].map(without_predecessors), [0; 3]);
+    }
+
+    #[test]
+    #[should_panic(expected = "it is kept without its predecessor")]
+    fn known_issue_a_restart_keeps_a_transaction_whose_predecessor_is_nowhere() {
+        assert_eq!(without_predecessors(&[1]), 0, "it is kept without its predecessor");
     }
 }

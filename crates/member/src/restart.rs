@@ -1,14 +1,16 @@
 //! A stopped member's part in a restart (`docs/spec/restart.md`): what its disks show (Z5), and its
 //! seal (Z6).
 
+mod uncertified;
+
 use std::{
     io,
     path::{Path, PathBuf},
 };
 
 use larkspur_chain::PartialBatch;
-use larkspur_proof::{ClosingProof, Committee, Height, codec::Codec, restart::Seal};
-use larkspur_protocol::{is_recovering, newest_headers};
+use larkspur_proof::{ClosingProof, Committee, Height, MemberId, codec::Codec, restart::Seal};
+use larkspur_protocol::{highest_qc, is_recovering, newest_headers};
 use larkspur_store::{
     Error, Opening,
     small_file::{self, Writing},
@@ -37,6 +39,7 @@ pub enum Loss {
 pub struct Stopped<'a> {
     config: &'a Config,
     store: Opening,
+    first_epoch: u64,
 }
 
 impl<'a> Stopped<'a> {
@@ -46,6 +49,7 @@ impl<'a> Stopped<'a> {
         Ok(Self {
             config,
             store: Opening::begin_with_mirror(&config.data, mirror, first, options)?,
+            first_epoch: first.epoch(),
         })
     }
 
@@ -76,6 +80,45 @@ impl<'a> Stopped<'a> {
         Ok(is_gone.then_some(Loss::Batch(next)))
     }
 
+    /// The loss of a block after `base` that was too new for [`Self::loss`] to know of, when the member has
+    /// the seat `me` in `epoch` (Z5).
+    ///
+    /// A vote leaves a member only once its block is synced (V7). So a QC with this member's vote proves
+    /// that it had the block, whereas the vote in its safety state does not.
+    pub fn lost_block(
+        &self,
+        base: Height,
+        epoch: u64,
+        me: MemberId,
+    ) -> Result<Option<Loss>, Error> {
+        let state = self.store.safety_state().cloned().and_then(highest_qc);
+        let Some((qc, _)) = state.filter(|(_, of)| of.unwrap_or(self.first_epoch) == epoch) else {
+            return Ok(None);
+        };
+        let (block, bodies) = (qc.ballot.block, &self.store.recovered().bodies);
+        let first = base.max(self.log_height()).next();
+        let has_it = bodies.iter().any(|it| it.key == block.digest);
+        if block.height >= first && qc.signers.contains(me) && !has_it {
+            return Ok(Some(Loss::Batch(block.height)));
+        }
+        // An earlier block may be damaged, while the one with the highest QC is intact.
+        let lacks = |height: &Height| bodies.iter().all(|it| it.height != *height);
+        let Some(height) = (first.0..=block.height.0).map(Height).find(lacks) else {
+            return Ok(None);
+        };
+        Ok(self.store.reader().has_lost_a_body(height)?.then_some(Loss::Batch(height)))
+    }
+
+    /// The height of its last batch, certified or not, and readable or not.
+    pub fn log_height(&self) -> Height {
+        let last = self.store.recovered().uncertified.last();
+        last.map_or(self.certified_height(), |it| it.header.height)
+    }
+
+    fn certified_height(&self) -> Height {
+        self.store.reader().heights().map_or(Height(0), |held| *held.end())
+    }
+
     /// Whether it has saved a closing proof of this epoch.
     pub fn knows_the_end_of(&self, epoch: u64) -> Result<bool, Error> {
         let copies = self.store.reader().closing_proofs()?.into_iter();
@@ -100,8 +143,7 @@ impl<'a> Stopped<'a> {
         &self,
         height: Height,
     ) -> impl Iterator<Item = Result<PartialBatch, Error>> {
-        let reader = self.store.reader();
-        let last = reader.heights().map_or(Height(0), |held| *held.end());
+        let (reader, last) = (self.store.reader(), self.certified_height());
         (height.next().0..=last.0).filter_map(move |it| match reader.partial_batch(Height(it)) {
             Err(Error::Damaged(_)) => None,
             read => read.transpose(),

@@ -44,11 +44,12 @@ pub struct Restart {
 pub enum Holding {
     /// Nothing: it was behind.
     Nothing,
-    /// Its header, in the safety state. It was stopped before it had synced the block (D2).
+    /// Its header or a vote for it, in the safety state. It was stopped before it had synced the block
+    /// (D2), so that vote has not left it, and is in no QC.
     Header,
     /// The batch without some payloads, which it never held (S8).
     Bare,
-    /// The whole batch, without a certificate.
+    /// The whole batch without a certificate, or its block.
     Uncertified,
 }
 
@@ -60,7 +61,7 @@ const HOLDINGS: [Holding; 4] =
 pub enum Fault {
     /// It has lost its safety state, or has been shown that it is old.
     SafetyState,
-    /// It had synced the batch, and has lost it.
+    /// It had synced the batch or its block, and has lost it.
     Batch,
     /// It is old, and nobody has shown that.
     Old,

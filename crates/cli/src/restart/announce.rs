@@ -11,7 +11,7 @@ use larkspur_proof::{
     restart::{Approval, Window},
 };
 
-use super::{Ledger, PlanArg, invalid, plan::survivors, read, refused};
+use super::{Ledger, PlanArg, invalid, read, refused, survivors::survivors};
 use crate::{
     common::{Advise, Output, Result, TrustArgs},
     user::explain,

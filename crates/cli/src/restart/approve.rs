@@ -3,14 +3,10 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, anyhow};
-use larkspur_member::{check_copies, protocol};
-use larkspur_proof::{Committee, Digest, PlanError, Side, restart::Approval};
+use larkspur_member::{check_copies, protocol, restart::Stopped};
+use larkspur_proof::{Committee, Digest, Height, PlanError, Side, restart::Approval};
 
-use super::{
-    Own, PlanArg, invalid,
-    plan::{Summary, left_out},
-    refused, write,
-};
+use super::{DropArg, Own, PlanArg, invalid, plan::Summary, refused, survivors::LeftOut, write};
 use crate::{
     common::{Advise, Output, Result},
     epoch::now_ms,
@@ -40,6 +36,8 @@ pub struct Args {
     #[arg(long, value_name = "HEX")]
     digest: Option<Digest>,
     #[command(flatten)]
+    drop: DropArg,
+    #[command(flatten)]
     out: OutArgs,
 }
 
@@ -55,19 +53,23 @@ pub async fn run(args: Args, output: Output) -> Result {
     }
     output.print(&summary, &summary)?;
 
+    let posted = ledger.status().await?.1;
     let (mut approval, mut name) = (Approval::of(&plan.terms), None);
     if let Some(new) = &new {
         name = Some(sign(&mut approval, new, Side::Next, &next)?);
-        require_ready(new, &next)?;
+        require_ready(new, &next, posted)?;
     }
     if let Some(old) = &old {
         // A quorum's approvals then show that the committee has stopped, so the notice is not void (Z2).
         let stopped = old.stopped()?;
-        if let count @ 1.. = left_out(&plan, &current, &stopped, ledger.status().await?.1)? {
-            output.progress(format_args!(
-                "WARNING: your member has {count} batches that neither the ledger nor the plan has in \
-                 full. Have the plan made again with your file from `larkspur restart gather`.\n"
-            ));
+        require_unbound(&stopped, posted)?;
+        if let count @ 1.. = LeftOut::of(&plan, &current, (old, &stopped), posted)?.transactions {
+            let reason = format!(
+                "your member has {count} transactions that neither the ledger nor the plan has"
+            );
+            let advice = "run `larkspur restart gather --overwrite`, and have the plan made again with \
+                that file. Only if that cannot be done, pass --drop-confirmations";
+            args.drop.refuse_or_warn((reason, advice.into()), output)?;
         }
         let own = sign(&mut approval, old, Side::Current, &current)?;
         if name != Some(own) && next.file().members.iter().any(|it| it.name == own) {
@@ -109,18 +111,43 @@ fn sign<'a>(
     Ok(&committee.file().members[seat.me.index()].name)
 }
 
+/// A member could not sign this plan while it is sealed for a restart that can still settle (Z6). So no
+/// window opens once a quorum is no longer free to honour it.
+fn require_unbound(stopped: &Stopped, posted: Height) -> Result {
+    let seals = stopped.seals().advise("leave out --config, as this member cannot sign")?;
+    match seals.iter().find(|seal| posted < seal.first_height()) {
+        None => Ok(()),
+        Some(seal) => Err(refused(anyhow!(
+            "your member has signed the closing header {}, which can still settle",
+            seal.closing.digest()
+        ))
+        .advise("finish that restart. If a quorum have not signed it, they can go on: leave out --config")),
+    }
+}
+
 /// A closed epoch cannot be opened again, so each new member must be able to vote at once (N14).
-fn require_ready(new: &Own, next: &Committee) -> Result {
+fn require_ready(new: &Own, next: &Committee, posted: Height) -> Result {
     let wanted = next.file().protocol.unwrap_or_default();
     if wanted != protocol() {
         let error =
             anyhow!("the plan names protocol {wanted}, and this binary speaks {}", protocol());
-        return Err(refused(error).advise("use the release that the network runs"));
+        return Err(refused(error)
+            .advise("have the plan made with the release that the new members will run"));
     }
     check_copies(&new.config, next).map_err(refused).advise("see docs/operate/copies.md")?;
-    if !new.config.joins_later || !new.stopped()?.has_safety_state() {
+    let stopped = new.stopped()?;
+    if !new.config.joins_later || !stopped.has_safety_state() {
         return Err(refused(anyhow!("your new member has no founding disk")).advise(
             "make new keys, and run `larkspur setup join --standby` without --empty-disk",
+        ));
+    }
+    // The bridge replaces those batches even if the plan has them, and the member would halt (C5).
+    if stopped.log_height() > posted {
+        let error =
+            anyhow!("your new member has batch {}, which the ledger lacks", stopped.log_height());
+        return Err(refused(error).advise(
+            "run `larkspur restart gather` on it, and have the plan made again with that file. If it \
+             is still refused, that plan needs new keys and directories in its place",
         ));
     }
     Ok(())

@@ -11,6 +11,7 @@ use larkspur_ledger::MAX_POST_BATCHES;
 use larkspur_proof::{Batch, Committee, Height, RoundHeader, TxId, codec::Codec};
 use tokio::time::{sleep, timeout};
 
+use super::refused;
 use crate::{
     common::{Advise, Result, TrustArgs, while_busy},
     user::{self, explain},
@@ -64,6 +65,13 @@ impl Ledger {
 
     /// Posts batches of consecutive heights. Those that it has already do no harm (G2).
     pub async fn post(&self, batches: &[Batch]) -> Result {
+        let is_posted = self.post_unless_forked(batches).await?.then_some(());
+        (is_posted.context("the ledger has taken another batch in their place").map_err(refused))
+            .advise("the notice is void: begin again from step 1 of docs/operate/restart.md")
+    }
+
+    /// The same, but it only returns false if they are of another branch than the ledger's log.
+    pub async fn post_unless_forked(&self, batches: &[Batch]) -> Result<bool> {
         let url = self.url.clone().unwrap_or_else(|| self.committee().file().ledger.url.clone());
         let (ledger, mut rest) = (larkspur_api::ledger_client(&url)?, batches);
         while let Some(first) = rest.first().map(|it| it.header().height) {
@@ -78,11 +86,18 @@ impl Ledger {
             let batches = some.iter().map(|it| it.to_bytes().into()).collect();
             let request = PostRequest { batches, ..PostRequest::default() };
             let post = while_busy(async || Ok(ledger.clone().post(request.clone()).await?));
-            (timeout(POST_TIMEOUT, post).await.context("the ledger did not answer"))
-                .advise("run this again")?
-                .map_err(|it| explain(it).context(format!("cannot post from batch {first} on")))?;
+            let answer = timeout(POST_TIMEOUT, post).await.context("the ledger did not answer");
+            match answer.advise("run this again")? {
+                Ok(_) => {}
+                Err(error) if error.code() == Some(Code::Fork) => return Ok(false),
+                Err(error) => {
+                    return Err(
+                        explain(error).context(format!("cannot post from batch {first} on"))
+                    );
+                }
+            }
         }
-        Ok(())
+        Ok(true)
     }
 
     /// Those of `ids` that have a position in a batch up to `base`, which has settled.

@@ -8,14 +8,18 @@ mod ledger;
 mod plan;
 mod sign;
 mod submit;
+mod survivors;
 
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow};
 use larkspur_client::{Client, Options};
 use larkspur_commands::present;
-use larkspur_member::{Config, KeyRing, RunError, restart::Stopped};
-use larkspur_proof::{Committee, MemberSet, codec::Codec, restart::RestartPlan};
+use larkspur_member::{
+    Config, KeyRing, RunError,
+    restart::{Loss, Stopped},
+};
+use larkspur_proof::{Committee, Height, MemberSet, PublicKey, codec::Codec, restart::RestartPlan};
 use larkspur_store::{OpenError, small_file};
 
 use self::ledger::Ledger;
@@ -87,6 +91,20 @@ impl Own {
         })
     }
 
+    /// What its disks show to be lost, when the ledger has the batches up to `base` (Z5).
+    fn loss(&self, stopped: &Stopped, current: &Committee, base: Height) -> Result<Option<Loss>> {
+        Ok(match (stopped.loss(base)?, self.keys.seat_in(current)) {
+            (None, Some(seat)) => stopped.lost_block(base, current.epoch(), seat.me)?,
+            (loss, _) => loss,
+        })
+    }
+
+    /// Whether this is its identity key in `committee`.
+    fn has_key(&self, key: &PublicKey, committee: &Committee) -> bool {
+        let entry = self.keys.seat_in(committee).and_then(|seat| committee.member(seat.me));
+        entry.is_some_and(|it| it.identity_key == *key)
+    }
+
     async fn ledger(&self) -> Result<Ledger> {
         let options = Options { ledger_url: self.config.ledger_url.clone(), ..Options::default() };
         let url = options.ledger_url.clone();
@@ -104,6 +122,27 @@ struct PlanArg {
 impl PlanArg {
     fn read(&self) -> Result<RestartPlan> {
         read(&self.plan, "lkrp")
+    }
+}
+
+/// The one way past the rule that a restart keeps every confirmation that it can see (Z10).
+#[derive(clap::Args)]
+struct DropArg {
+    /// Go on although a new plan could keep more confirmations
+    // There is no gain to measure. Off because it drops confirmations that are known to exist. Use it once
+    // too many have signed for a new plan, or holders have had a second window (journal 3300).
+    #[arg(long)]
+    drop_confirmations: bool,
+}
+
+impl DropArg {
+    /// Fails with `refusal`, or with the flag only warns of it.
+    fn refuse_or_warn(&self, (reason, advice): (String, String), output: Output) -> Result {
+        if !self.drop_confirmations {
+            return Err(refused(anyhow!(reason)).advise(advice));
+        }
+        output.progress(format_args!("WARNING: {reason}.\n"));
+        Ok(())
     }
 }
 

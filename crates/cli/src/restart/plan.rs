@@ -1,18 +1,19 @@
 //! Writing a restart's plan (Z1), and showing it. Whoever writes it needs no key, and is not trusted.
 
-use std::{collections::BTreeMap, fmt, path::PathBuf};
+use std::{fmt, path::PathBuf};
 
-use anyhow::{Context, anyhow};
-use larkspur_chain::PartialBatch;
-use larkspur_member::restart::Stopped;
+use anyhow::anyhow;
 use larkspur_proof::{
-    Committee, Digest, Endorsement, Height, MemberEntry, MemberId, Signature,
+    Committee, CommitteeFile, Digest, Endorsement, MemberEntry, MemberId, Signature,
     codec::Codec,
-    restart::{Notice, RestartPlan},
+    restart::{Notice, RestartPlan, Survivors},
 };
 use serde::Serialize;
 
-use super::{Ledger, closed_already, gather::Gathered, invalid};
+use super::{
+    Ledger, invalid,
+    survivors::{Gathered, survivors},
+};
 use crate::{
     common::{Advise, Output, Result, TrustArgs, format_time},
     epoch::{changes, now_ms, successor_of},
@@ -64,18 +65,17 @@ pub async fn run(args: Args, output: Output) -> Result {
     ledger.client.refresh_committees().await.map_err(explain)?;
 
     let current = ledger.committee();
-    if survivors.0.values().any(|batch| batch.header().epoch > current.epoch()) {
-        return Err(closed_already(current.epoch()));
-    }
-    let mut file = successor_of(current.file(), None)?;
-    file.members = members;
+    survivors.keep_proven(&current)?;
+    let mut file = next_file(current.file(), members)?;
     args.copies.into_iter().for_each(|copies| file.set_copies(copies));
     let round_ms = ledger.client.ledger_status().await.map_err(explain)?.round_length.as_millis();
     let window_ms = u64::from(args.window) * 1_000;
     let window = (window_ms, rounds_in(window_ms, round_ms));
-    let contents = (serde_json::to_vec(&file)?.into(), survivors.encodings());
+    let Survivors { batches, attestations } = survivors.into_file();
+    let contents = (serde_json::to_vec(&file)?.into(), batches);
     let expiry_ms = now_ms() + u64::from(args.expires_in) * 1_000;
-    let plan = RestartPlan::new(&current, contents, window, expiry_ms);
+    let plan =
+        RestartPlan::new(&current, contents, window, expiry_ms).with_attestations(attestations);
 
     let summary = Summary::of(&plan, &current)?;
     let path = out.write(None, "lkrp", &plan.to_bytes())?;
@@ -84,37 +84,14 @@ pub async fn run(args: Args, output: Output) -> Result {
     output.print(&summary, format_args!("{summary}\n{next}"))
 }
 
-/// The plan's surviving batches, verified.
-pub fn survivors(plan: &RestartPlan, current: &Committee) -> Result<Vec<PartialBatch>> {
-    let decode = |bytes| {
-        let batch = PartialBatch::from_bytes(bytes)?;
-        batch.certified().verify(current).map(|()| batch)
-    };
-    let all =
-        plan.survivors.iter().cloned().map(decode).collect::<std::result::Result<Vec<_>, _>>();
-    let all = all.context("a surviving batch of the plan does not verify").map_err(invalid)?;
-    match all.iter().any(|batch| batch.header().closes_epoch()) {
-        true => Err(closed_already(current.epoch())),
-        false => Ok(all),
-    }
-}
-
-/// How many of a member's batches after `height` the plan lacks, or lacks a part of that the member has.
-pub fn left_out(
-    plan: &RestartPlan,
-    current: &Committee,
-    stopped: &Stopped,
-    height: Height,
-) -> Result<usize> {
-    let (listed, mut count) = (survivors(plan, current)?, 0);
-    let listed = BTreeMap::from_iter(listed.iter().map(|it| (it.header().digest(), it)));
-    for own in stopped.batches_after(height) {
-        let own = own?;
-        let has_all =
-            |it: &&PartialBatch| it.bare_parts().all(|part| own.bare_parts().any(|it| it == part));
-        count += usize::from(!listed.get(&own.header().digest()).is_some_and(has_all));
-    }
-    Ok(count)
+/// The new members start on new disks with this binary, so the file names its protocol, whichever the
+/// current committee spoke.
+fn next_file(current: &CommitteeFile, members: Vec<MemberEntry>) -> Result<CommitteeFile> {
+    let file = successor_of(current, Some(larkspur_member::protocol()));
+    Ok(CommitteeFile {
+        members,
+        ..file.advise("use the release that the network runs, or a later one")?
+    })
 }
 
 #[derive(Serialize)]
@@ -187,6 +164,21 @@ fn rounds_in(window_ms: u64, round_ms: u128) -> u32 {
 #[cfg(test)]
 mod tests {
     use larkspur_client::Client;
+    use larkspur_member::protocol;
+    use larkspur_proof::{CommitteeFile, fixtures::Fixture};
+
+    #[test]
+    fn a_plan_names_this_binarys_protocol_though_the_committee_spoke_an_earlier_one() {
+        let first = Fixture::new(4).committee.file().clone();
+        let next_of = |protocol| {
+            let file = super::next_file(&CommitteeFile { protocol, ..first.clone() }, Vec::new());
+            file.ok().map(|it| it.protocol)
+        };
+        for current in [None, Some(protocol() - 1), Some(protocol())] {
+            assert_eq!(next_of(current), Some(Some(protocol())), "{current:?}");
+        }
+        assert_eq!(next_of(Some(protocol() + 1)), None);
+    }
 
     #[test]
     fn a_window_that_is_shorter_than_a_round_leaves_a_wait_time_to_find_it_and_present() {

@@ -6,12 +6,15 @@ use anyhow::{Context, anyhow};
 use larkspur_member::restart::{Loss, Stopped};
 use larkspur_proof::{
     Committee, MemberSet, PlanError, Side,
-    restart::{MemberShares, Seal},
+    restart::{MemberShares, RestartPlan, Seal},
 };
 use serde_json::json;
 
 use super::{
-    Own, PlanArg, closed_already, closing::Closing, invalid, names, plan::left_out, read, refused,
+    DropArg, Ledger, Own, PlanArg, closed_already,
+    closing::{Closing, NEW_PLAN},
+    invalid, names, read, refused,
+    survivors::LeftOut,
     write_unless,
 };
 use crate::{
@@ -21,7 +24,8 @@ use crate::{
 
 /// Step 5, for every operator, once the window has ended: show what is given up, and with --abandon sign
 ///
-/// Those whose members have lost data sign first, with --lost. The others need f+1 of their files.
+/// Every operator runs it without --abandon before anyone signs, as it refuses to drop what a new plan could
+/// keep. Those whose members have lost data then sign first, with --lost. The others need f+1 of their files.
 /// A member that has signed never starts again. It is safe to run this again.
 #[derive(clap::Args)]
 #[command(
@@ -50,9 +54,11 @@ pub struct Args {
     abandon: bool,
     /// Sign although another plan was announced first
     // There is no gain to measure. Off because operators who sign different plans can block both. Use it
-    // if all agree that the first cannot be carried out (journal 2920).
+    // if a quorum have not signed the first (journal 3301).
     #[arg(long)]
     skip_earlier_plan: bool,
+    #[command(flatten)]
+    drop: DropArg,
     #[command(flatten)]
     out: OutArgs,
 }
@@ -64,27 +70,20 @@ pub async fn run(args: Args, output: Output) -> Result {
     let current = ledger.committee();
     let seat = own.keys.seat_in(&current).ok_or(PlanError::NotAMember(Side::Current));
     let seat = seat.map_err(invalid).advise("give --config your old member's file")?;
-    if let Some(earlier) = closing.earlier_plan.filter(|_| !args.skip_earlier_plan) {
-        return Err(refused(anyhow!("the plan with the digest {earlier} was announced first"))
-            .advise(
-                "sign that one. Only if all operators agree to drop it, pass --skip-earlier-plan",
-            ));
-    }
     if stopped.knows_the_end_of(current.epoch())? {
         return Err(closed_already(current.epoch()));
     }
-    let was_sealed = check_seals(&stopped, &closing)?;
-    // Then the ledger has taken the bridge in the place of whatever this member holds.
-    if closing.newest.settled_height == closing.base {
+    let seals = check_seals(&stopped, &closing)?;
+    // Otherwise the ledger has taken the bridge in the place of whatever this member holds.
+    let is_undecided = closing.newest.settled_height == closing.base;
+    if is_undecided {
         require_nothing_to_post(&stopped, &closing)?;
     }
-    let loss = stopped.loss(closing.base)?.or(was_sealed.then_some(Loss::Sealed));
-    let declared = read_shares(&args.shares, &current, &closing.seal)?;
-    let declared = declared.iter().filter(|it| it.has_lost).map(|it| it.member).collect();
-    check_right_to_sign(args.lost, loss, &current, declared)?;
+    let loss = own.loss(&stopped, &current, closing.base)?;
+    let loss = loss.or((!seals.is_empty()).then_some(Loss::Sealed));
 
     let (base, signed) = (closing.base, stopped.signed_through());
-    let mut own_part = match loss {
+    let own_part = match loss {
         Some(Loss::SafetyState) => {
             "  whatever your member has signed after that, which it has forgotten\n".into()
         }
@@ -93,17 +92,38 @@ pub async fn run(args: Args, output: Output) -> Result {
         }
         _ => String::new(),
     };
-    if let count @ 1.. = left_out(&plan, &current, &stopped, base)? {
-        own_part += &format!(
-            "  {count} batches that your member has, and the plan lacks in whole or in part\n"
-        );
-    }
     output.print(&closing.summary, format_args!("{}{own_part}", closing.summary))?;
+    // A member that is sealed for this restart can sign no other, and only repeats its shares.
+    if is_undecided && !seals.contains(&closing.seal) {
+        let most = current.size() - current.quorum();
+        for (reason, better) in better_plans(&plan, &closing, (&own, &stopped), &ledger).await? {
+            let advice = format!(
+                "tell the other operators not to sign, and {better}. If more than {most} of them have \
+                 signed already, or holders have had enough windows, pass --drop-confirmations"
+            );
+            args.drop.refuse_or_warn((reason, advice), output)?;
+        }
+        if let Some(earlier) = closing.earlier_plan.filter(|_| !args.skip_earlier_plan) {
+            let error = anyhow!("the plan with the digest {earlier} was announced first");
+            return Err(refused(error).advise(format!(
+                "ask who has signed that one. If at most {most} have, all pass --skip-earlier-plan, \
+                 as this one keeps what was presented in both windows. Otherwise finish that one"
+            )));
+        }
+    }
+    // Everyone lists before anyone signs, so there may be no declaration yet.
+    if args.abandon || args.lost || !args.shares.is_empty() {
+        check_right_to_sign(args.lost, loss, &current, declared(&args.shares, &current)?)?;
+    }
     if !args.abandon {
-        return Err(refused(anyhow!("nothing was signed")).advise(
-            "to give that up, add --abandon. Your member then never starts again, and whoever loses \
-             a confirmation gets evidence that may name you",
-        ));
+        let how = match loss {
+            Some(loss) => format!("check your mounts, as {loss}. Then sign with --lost --abandon"),
+            None => "sign with --abandon, and the files of f+1 who have signed with --lost".into(),
+        };
+        return Err(refused(anyhow!("nothing was signed")).advise(format!(
+            "once every operator has got this far, {how}. Your member then never starts again, and \
+             whoever loses a confirmation gets evidence that may name you"
+        )));
     }
     stopped
         .seal(&closing.seal)
@@ -125,9 +145,38 @@ pub async fn run(args: Args, output: Output) -> Result {
     output.print(&json!({ "file": path, "has_lost": args.lost }), text)
 }
 
+/// Keeping what is seen (Z10): each reason for which another plan would keep more, and the way to that.
+async fn better_plans(
+    plan: &RestartPlan,
+    closing: &Closing,
+    member: (&Own, &Stopped<'_>),
+    ledger: &Ledger,
+) -> Result<Vec<(String, &'static str)>> {
+    let (own, mut all) =
+        (LeftOut::of(plan, &ledger.committee(), member, closing.base)?, Vec::new());
+    if closing.window.is_voided_by(own.latest_ms) {
+        let reason = "the notice is void: your member has run since, and what the committee confirmed \
+            then has had no window";
+        all.push((reason.into(), NEW_PLAN));
+    }
+    if let Some(later) = closing.later_plan {
+        let reason =
+            format!("the plan with the digest {later} was announced later, with another window");
+        all.push((reason, "all sign that one"));
+    }
+    if let count @ 1.. = closing.would_keep_more(ledger, own.batches).await? {
+        let reason = format!(
+            "this plan drops {count} confirmed transactions that your member has, or that were \
+             presented after its window"
+        );
+        all.push((reason, NEW_PLAN));
+    }
+    Ok(all)
+}
+
 /// The seal (Z6): a member signs another closing header only once a final round rules the first out.
-/// Says whether it has a seal.
-fn check_seals(stopped: &Stopped, closing: &Closing) -> Result<bool> {
+/// Returns its seals.
+fn check_seals(stopped: &Stopped, closing: &Closing) -> Result<Vec<Seal>> {
     let seals =
         stopped.seals().advise("every copy of the seal is damaged, so this member cannot sign")?;
     let binds = |seal: &&Seal| **seal != closing.seal && !seal.is_ruled_out_by(&closing.newest);
@@ -136,7 +185,7 @@ fn check_seals(stopped: &Stopped, closing: &Closing) -> Result<bool> {
             "your member has signed the closing header {other}, which can still settle"
         ))
         .advise("finish that restart, with its own plan")),
-        None => Ok(!seals.is_empty()),
+        None => Ok(seals),
     }
 }
 
@@ -183,6 +232,22 @@ fn check_right_to_sign(
         "give the files of those who have signed with --lost. If there are too few, the committee \
          needs no restart: start your member again",
     ))
+}
+
+/// The members whose files declare a loss, for this restart or for another.
+fn declared(paths: &[PathBuf], current: &Committee) -> Result<MemberSet> {
+    let mut members = MemberSet::default();
+    for path in paths {
+        let shares = read::<MemberShares>(path, "lkrs")?;
+        let verified = shares.verify_declaration(current);
+        (verified.with_context(|| format!("{} is not of this committee", path.display())))
+            .map_err(invalid)
+            .advise("leave it out")?;
+        if shares.has_lost {
+            members.insert(shares.member);
+        }
+    }
+    Ok(members)
 }
 
 /// Verified shares of `seal`, in rising order of members.

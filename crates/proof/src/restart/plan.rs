@@ -2,9 +2,10 @@
 
 use bytes::Bytes;
 
+use super::Attestation;
 use crate::{
-    Committee, Digest, Domain, Endorsement, Hasher, PlanError, SecretKey, Side,
-    codec::{Codec, file_of_fields},
+    Committee, Digest, Domain, Endorsement, Error, Hasher, PlanError, SecretKey, Side,
+    codec::{self, Codec, file_of_fields},
     codec_of_fields,
     plan::check_current,
 };
@@ -47,14 +48,47 @@ impl Terms {
     }
 }
 
-/// Certified batches that one member has and the ledger cannot take, on their way to a plan.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Survivors {
-    /// Each is encoded as a partial batch.
-    pub batches: Vec<Bytes>,
+/// As [`file_of_fields`], for a file that ends with its `attestations`. One that has none is of version 1,
+/// which lacks that list.
+macro_rules! attested_file_of_fields {
+    ($name:ident, $magic:literal, $format:literal, { $($field:ident),* }) => {
+        impl Codec for $name {
+            fn write(&self, out: &mut Vec<u8>) {
+                out.extend_from_slice($magic);
+                out.push(if self.attestations.is_empty() { 1 } else { 2 });
+                $(self.$field.write(out);)*
+                if !self.attestations.is_empty() {
+                    self.attestations.write(out);
+                }
+            }
+
+            fn read(input: &mut Bytes) -> Result<Self, Error> {
+                if codec::take(input, 4)? != $magic[..] {
+                    return Err(Error::Malformed(concat!("this is not ", $format)));
+                }
+                let is_attested = input.first() != Some(&1);
+                codec::expect_version(input, $format, 1 + u8::from(is_attested))?;
+                $(let $field = Codec::read(input)?;)*
+                let attestations = if is_attested { Vec::read(input)? } else { Vec::new() };
+                if is_attested && attestations.is_empty() {
+                    return Err(Error::Malformed("a file of version 2 has an attestation"));
+                }
+                Ok(Self { $($field,)* attestations })
+            }
+        }
+    };
 }
 
-file_of_fields!(Survivors, b"LKRB", 1, "a file of surviving batches", { batches });
+/// Batches that members have and the ledger cannot take, on their way to a plan.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Survivors {
+    /// Each is encoded as a partial batch. If no disk has its certificate, that has no signers.
+    pub batches: Vec<Bytes>,
+    /// These stand in for the missing certificates.
+    pub attestations: Vec<Attestation>,
+}
+
+attested_file_of_fields!(Survivors, b"LKRB", "a file of surviving batches", { batches });
 
 /// A plan to close an epoch by hand. Its signatures are in [`Approval`]s, as it may be large.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -63,12 +97,14 @@ pub struct RestartPlan {
     pub terms: Terms,
     /// The next committee file.
     pub next_file: Bytes,
-    /// Certified batches that the ledger cannot take, each encoded as a partial batch. Their
-    /// transactions keep their positions as if they had been presented.
+    /// Batches that the ledger cannot take, as in [`Survivors`]. Their transactions keep their positions
+    /// as if they had been presented.
     pub survivors: Vec<Bytes>,
+    /// For those of them that have no certificate.
+    pub attestations: Vec<Attestation>,
 }
 
-file_of_fields!(RestartPlan, b"LKRP", 1, "a restart plan", { terms, next_file, survivors });
+attested_file_of_fields!(RestartPlan, b"LKRP", "a restart plan", { terms, next_file, survivors });
 
 impl RestartPlan {
     /// A plan for `current`, with a window of so many milliseconds and rounds. [`Self::next`] checks it.
@@ -78,16 +114,37 @@ impl RestartPlan {
         (window_ms, window_rounds): (u64, u32),
         expiry_ms: u64,
     ) -> Self {
-        let (epoch, current) = (current.epoch(), current.fingerprint());
-        let contents = hash_contents(&next_file, &survivors);
+        let (epoch, current, contents) = (current.epoch(), current.fingerprint(), Digest::ZERO);
         let terms = Terms { epoch, current, expiry_ms, window_ms, window_rounds, contents };
-        Self { terms, next_file, survivors }
+        Self { terms, next_file, survivors, attestations: Vec::new() }.with_attestations(Vec::new())
+    }
+
+    /// The same plan with these attestations, and so with another digest.
+    #[must_use]
+    pub fn with_attestations(mut self, attestations: Vec<Attestation>) -> Self {
+        self.attestations = attestations;
+        self.terms.contents = self.hash_contents();
+        self
+    }
+
+    fn hash_contents(&self) -> Digest {
+        let mut hasher = Hasher::new(CONTENTS_DOMAIN);
+        for bytes in [&self.next_file].into_iter().chain(&self.survivors) {
+            hasher.update(&(bytes.len() as u64).to_be_bytes());
+            hasher.update(bytes);
+        }
+        if !self.attestations.is_empty() {
+            // No batch has that length.
+            hasher.update(&u64::MAX.to_be_bytes());
+            hasher.update(&self.attestations.to_bytes());
+        }
+        hasher.finish()
     }
 
     /// The next committee, if this is a valid plan for `current` (Z1). It does not check the expiry.
     pub fn next(&self, current: &Committee) -> Result<Committee, PlanError> {
         self.terms.check(current)?;
-        if self.terms.contents != hash_contents(&self.next_file, &self.survivors) {
+        if self.terms.contents != self.hash_contents() {
             return Err(PlanError::Altered);
         }
         let next = current.successor(&self.next_file).map_err(PlanError::Successor)?;
@@ -122,15 +179,6 @@ impl RestartPlan {
         approvals.truncate(current.quorum());
         Ok(Notice { terms: self.terms, approvals })
     }
-}
-
-fn hash_contents(next_file: &Bytes, survivors: &[Bytes]) -> Digest {
-    let mut hasher = Hasher::new(CONTENTS_DOMAIN);
-    for bytes in [next_file].into_iter().chain(survivors) {
-        hasher.update(&(bytes.len() as u64).to_be_bytes());
-        hasher.update(bytes);
-    }
-    hasher.finish()
 }
 
 fn domain(side: Side) -> Domain {

@@ -1,8 +1,8 @@
 //! What a member gives to a restart: its shares (Z5), and before those its seal (Z6).
 
 use crate::{
-    Certificate, Committee, Digest, Domain, Error, Header, MemberId, MemberSet, MultiSignature,
-    RoundHeader, SecretKey, Share, Signature, codec::file_of_fields,
+    Certificate, Committee, Digest, Domain, Error, Header, Height, MemberId, MemberSet,
+    MultiSignature, RoundHeader, SecretKey, Share, Signature, codec::file_of_fields,
 };
 
 const DECLARATION_DOMAIN: Domain = Domain::new("larkspur/restart-declaration/v1");
@@ -24,11 +24,15 @@ impl Seal {
         self.bridge.iter().copied().chain([self.closing.digest()])
     }
 
+    /// The height of its first header, which follows the base.
+    pub fn first_height(&self) -> Height {
+        Height(self.closing.height.0.saturating_sub(self.bridge.len() as u64))
+    }
+
     /// Whether the round has settled another batch than its own after its base, so that its closing
     /// header can never settle. Ask only while the ledger is still in its epoch.
     pub fn is_ruled_out_by(&self, round: &RoundHeader) -> bool {
-        let first = self.closing.height.0.saturating_sub(self.bridge.len() as u64);
-        let nth = round.settled_height.0.checked_sub(first);
+        let nth = round.settled_height.0.checked_sub(self.first_height().0);
         nth.is_some_and(|nth| self.digests().nth(nth as usize) != Some(round.settled_digest))
     }
 }
@@ -77,11 +81,17 @@ impl MemberShares {
         if self.closing != seal.closing.digest() || self.shares.len() != seal.bridge.len() + 1 {
             return Err(Error::Mismatch("the header that it signs"));
         }
+        self.verify_declaration(committee)?;
+        let is_good = Self::sum(committee, &[self], seal.bridge.len(), &self.closing).is_some();
+        is_good.then_some(()).ok_or(Error::BadSignature("share"))
+    }
+
+    /// Checks only its declaration. That holds for every restart, as the member stays sealed (Z6).
+    pub fn verify_declaration(&self, committee: &Committee) -> Result<(), Error> {
         let statement = declaration(&self.closing, self.has_lost);
         let key = committee.member(self.member).map(|entry| entry.identity_key);
-        let is_good = key
-            .is_some_and(|it| it.verify(DECLARATION_DOMAIN, &statement, &self.signature))
-            && Self::sum(committee, &[self], seal.bridge.len(), &self.closing).is_some();
+        let is_good =
+            key.is_some_and(|it| it.verify(DECLARATION_DOMAIN, &statement, &self.signature));
         is_good.then_some(()).ok_or(Error::BadSignature("share"))
     }
 

@@ -9,7 +9,8 @@ use larkspur_proof::{
     codec::Codec,
     fixtures::Fixture,
     restart::{
-        Approval, MemberShares, Notice, Presentation, Presentations, RestartPlan, Seal, Windows,
+        Approval, Attestation, MemberShares, Notice, Presentation, Presentations, RestartPlan,
+        Seal, Survivors, Windows,
     },
 };
 
@@ -202,4 +203,39 @@ fn a_seal_is_ruled_out_only_by_another_batch_after_its_base() {
         Seal { bridge: bridge.clone(), closing: closing.clone() }.is_ruled_out_by(&round)
     };
     assert_eq!([base, own, other, beyond].map(rules_out), [false, false, true, true]);
+}
+
+#[test]
+fn files_of_version_1_keep_their_bytes_and_digests_and_a_plan_commits_to_its_attestations() {
+    let (old, batch) = (Fixture::new(4), Bytes::from_static(b"batch"));
+    let new = old.successor(4..8, |_| ());
+    let released = [&b"LKRB\x01"[..], &vec![batch.clone()].to_bytes()].concat();
+    let survivors = Survivors { batches: vec![batch.clone()], attestations: Vec::new() };
+    assert_eq!(Survivors::from_bytes(released.clone()), Ok(survivors.clone()));
+    assert_eq!(survivors.to_bytes(), released);
+
+    let (file, window) =
+        (Bytes::from(new.json()), (old.committee.parameters().max_lifetime_ms.into(), 2));
+    let plain =
+        RestartPlan::new(&old.committee, (file.clone(), vec![batch.clone()]), window, EXPIRY_MS);
+    let lengths = [&file, &batch].map(|it| [&(it.len() as u64).to_be_bytes()[..], it].concat());
+    let domain = larkspur_proof::Domain::new("larkspur/restart-contents/v1");
+    assert_eq!(plain.terms.contents, domain.hash(&lengths.concat()));
+    let fields = [plain.terms.to_bytes(), file.to_bytes(), vec![batch].to_bytes()].concat();
+    assert_eq!(RestartPlan::from_bytes([&b"LKRP\x01"[..], &fields].concat()), Ok(plain.clone()));
+
+    let key = SecretKey::from_seed(&Fixture::seed(2));
+    let attestation = Attestation::new(vec![plain.terms.digest()], &key);
+    assert_eq!(attestation.signer_in(&old.committee), Ok(Some(MemberId(2))));
+    assert_eq!(attestation.signer_in(&new.committee), Ok(None));
+    assert!(
+        Attestation { headers: Vec::new(), ..attestation.clone() }
+            .signer_in(&old.committee)
+            .is_err()
+    );
+    let attested = plain.clone().with_attestations(vec![attestation]);
+    assert_eq!(RestartPlan::from_bytes(attested.to_bytes()), Ok(attested.clone()));
+    assert!(attested.next(&old.committee).is_ok());
+    let stripped = RestartPlan { terms: attested.terms, ..plain };
+    assert_eq!(stripped.next(&old.committee).err(), Some(PlanError::Altered));
 }

@@ -10,6 +10,7 @@ use larkspur_harness::{
 use larkspur_member::Config;
 use larkspur_proof::{
     MemberId, Parameters, Preconfirmation, Transaction, TransactionDraft, Via, codec::Codec,
+    restart::RestartPlan,
 };
 use serde_json::Value;
 use tokio::{
@@ -147,26 +148,47 @@ impl Drill {
 
     /// Steps 1 to 4. Returns how many members say that they have lost data.
     pub async fn announce(&self) -> usize {
-        let (mut lost, members) = (0, self.members());
-        for it in &members {
-            let gathered = self.ok(&format!("restart gather {} --out {it}.lkrb", own(*it))).await;
-            lost += usize::from(gathered["has_lost"] == true);
+        let lost = self.gather().await.len();
+        self.write_plan(&format!("--gathered {}", self.files("lkrb"))).await;
+        self.approve_and_announce(&self.members()).await;
+        lost
+    }
+
+    /// Step 1. Returns the members that say that they have lost data.
+    pub async fn gather(&self) -> Vec<u8> {
+        let mut lost = Vec::new();
+        for it in self.members() {
+            let gather = format!("restart gather {} --out {it}.lkrb --overwrite", own(it));
+            lost.extend((self.ok(&gather).await["has_lost"] == true).then_some(it));
         }
-        let entries =
-            Vec::from_iter(members.iter().map(|it| format!("new-{it}/entry.json"))).join(" ");
-        let gathered = self.files("lkrb");
-        let plan =
-            format!("restart plan {entries} --gathered {gathered} --window {WINDOW_S} --overwrite");
-        let digest = self.ok(&plan).await["digest"].as_str().unwrap().to_owned();
-        for it in &members {
-            let both = format!("{} --new-config new-{it}/member.toml", own(*it));
-            self.ok(&format!(
-                "restart approve restart.lkrp {both} --digest {digest} --out {it}.lkra"
-            ))
-            .await;
+        lost
+    }
+
+    /// Step 2, with these arguments after the new members' entries.
+    pub async fn write_plan(&self, more: &str) {
+        let entries = self.members().into_iter().map(|it| format!("new-{it}/entry.json"));
+        let entries = Vec::from_iter(entries).join(" ");
+        self.ok(&format!("restart plan {entries} {more} --window {WINDOW_S} --overwrite")).await;
+    }
+
+    /// The command by which an operator approves the plan, for its old member and its new one.
+    pub fn approve(&self, member: u8) -> String {
+        let plan = RestartPlan::from_bytes(fs::read(self.dir.join("restart.lkrp")).unwrap());
+        let (digest, out) =
+            (plan.unwrap().terms.digest(), format!("--out {member}.lkra --overwrite"));
+        let both = format!("{} --new-config new-{member}/member.toml", own(member));
+        format!("restart approve restart.lkrp {both} --digest {digest} {out}")
+    }
+
+    /// Steps 3 and 4.
+    pub async fn approve_and_announce(&self, members: &[u8]) {
+        for member in self.members() {
+            _ = fs::remove_file(self.dir.join(format!("{member}.lkra")));
+        }
+        for &member in members {
+            self.ok(&self.approve(member)).await;
         }
         assert_eq!(self.window().await["is_open"], true);
-        lost
     }
 
     async fn window(&self) -> Value {
