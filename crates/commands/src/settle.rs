@@ -160,6 +160,13 @@ async fn check_existing(path: &Path, proof: &SettlementProof, client: &Client) -
     }
     match SettlementProof::from_bytes(bytes) {
         Ok(old) if old == *proof => return Ok(()),
+        // The new proof confirms it, so the ledger need not be asked again for each file.
+        Ok(old)
+            if (&old.header, old.id, old.entry) == (&proof.header, proof.id, proof.entry)
+                && old.verify_with(&client.committees()).is_ok() =>
+        {
+            return Ok(());
+        }
         Ok(old) if old.id == proof.id => {
             match client.verify_inclusion(&Inclusion::Settled(old)).await {
                 Err(Error::FalseProof(_)) => {}
