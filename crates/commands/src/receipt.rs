@@ -141,7 +141,7 @@ impl Args {
             if self.proof.is_none() {
                 user::learn_epoch_of(&inclusion, client).await?;
             }
-            user::verify_proof(path, &inclusion, client).await?;
+            user::verify_held(path, &inclusion, client).await?;
         }
         Ok((transaction, held))
     }

@@ -6,7 +6,11 @@ use anyhow::anyhow;
 use larkspur_client::{Client, Inclusion};
 use larkspur_proof::{AbsenceProof, codec::Codec};
 
-use super::{AFTER_A_FORK, keep_files, proofs::encode, read_proof};
+use super::{
+    AFTER_A_FORK, keep_files,
+    proofs::{decode_proof, encode, is_ruled_out},
+    read_proof, read_unwrapped,
+};
 use crate::common::{Exit, Failure, Result};
 
 /// The verified proof in a file that the user named, if it holds one.
@@ -15,7 +19,14 @@ pub struct Promise(pub Option<Inclusion>);
 
 impl Promise {
     pub async fn in_file(path: &Path, client: &Client) -> Self {
-        Self(read_proof(path, client).await.ok())
+        // One that a restart has dropped was promised all the same.
+        let dropped = || match decode_proof(path, read_unwrapped(path).ok()?).ok()? {
+            Inclusion::Certified(held) if is_ruled_out(&held, client) => {
+                Some(Inclusion::Certified(held))
+            }
+            _ => None,
+        };
+        Self(read_proof(path, client).await.ok().or_else(dropped))
     }
 
     /// Fails if `answer`, which is about the same transaction, contradicts it.

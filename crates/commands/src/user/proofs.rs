@@ -25,7 +25,25 @@ const MAX_CLOSING_PROOFS_MIB: u64 = 64;
 pub async fn read_proof(path: &Path, client: &Client) -> Result<Inclusion> {
     let inclusion = decode_proof(path, read_unwrapped(path)?)?;
     learn_epoch_of(&inclusion, client).await?;
-    verify_proof(path, &inclusion, client).await.map(|()| inclusion)
+    verify_held(path, &inclusion, client).await.map(|()| inclusion)
+}
+
+/// [`verify_proof`], but the ledger decides on a pre-confirmation that its epoch's closing header rules
+/// out. A restart may have kept its position (Z9), and otherwise there is evidence.
+pub async fn verify_held(path: &Path, inclusion: &Inclusion, client: &Client) -> Result {
+    match (inclusion, verify_proof(path, inclusion, client).await) {
+        (Inclusion::Certified(held), Err(_)) if is_ruled_out(held, client) => {
+            blame(path, client.check(held).await)
+        }
+        (_, verified) => verified,
+    }
+}
+
+/// Whether its epoch's committee has certified it, and the closing header alone speaks against it.
+pub(super) fn is_ruled_out(held: &Preconfirmation, client: &Client) -> bool {
+    let known = client.committees();
+    known.closing_against(&held.clone().into()).is_some()
+        && held.verify(known.nearest(held.header().epoch)).is_ok()
 }
 
 /// It fails if too few answer, as the proof could then only seem false.
