@@ -317,8 +317,22 @@ impl Client {
 
     /// The same pre-confirmation with a final certificate, from any member, or else from the
     /// ledger. That usually exists a few tens of milliseconds after the early one. Like the other
-    /// waits, this has no deadline of its own.
+    /// waits, this has no deadline of its own, and presents it to a restart. If that keeps its
+    /// position, the result has another header.
     pub async fn upgrade(&self, early: &Preconfirmation) -> Result<Preconfirmation, Error> {
+        let upgrading = async {
+            match self.upgrade_unchanged(early).await {
+                Err(error @ Error::Contradiction(_)) => self.in_a_bridge(early).await.ok_or(error),
+                upgraded => upgraded,
+            }
+        };
+        tokio::select! {
+            upgraded = upgrading => upgraded,
+            never = self.mind_restarts(Some(early)) => match never {},
+        }
+    }
+
+    async fn upgrade_unchanged(&self, early: &Preconfirmation) -> Result<Preconfirmation, Error> {
         let early = self.verify_or_refute(early).await?;
         let mut pause = FIRST_UPGRADE_PAUSE;
         while early.kind() == CertificateKind::Early {

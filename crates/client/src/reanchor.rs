@@ -71,6 +71,12 @@ impl Client {
                 }
             }
         }
+        // A restart may have kept its position under another header (Z9).
+        for (OldProof { header, id, entry, path }, proof) in old.iter().zip(&mut proofs) {
+            if proof.is_none() && header.check_entry(id, *entry, path).is_ok() {
+                *proof = self.settled_in_place(header, (id, header.first.plus(*entry))).await?;
+            }
+        }
         Ok(proofs)
     }
 }

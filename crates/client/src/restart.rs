@@ -1,6 +1,7 @@
 //! A holder's part in a restart (`docs/spec/restart.md`): noticing its window, and presenting
 //! pre-confirmations so that they keep their positions.
 
+mod kept;
 mod streamed;
 
 use std::{

@@ -11,7 +11,8 @@ use crate::{
 
 /// Give a pre-confirmation that has an early certificate a final one
 ///
-/// Without --out, it replaces the file. The position stays the same. A final certificate makes it
+/// Without --out, it replaces the file. The position stays the same, even if a restart has
+/// changed the header. A final certificate makes it
 /// easier to name the culprits, should more than f members ever be faulty.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  larkspur upgrade payment.lkpc")]

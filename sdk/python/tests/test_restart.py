@@ -42,6 +42,10 @@ for (const client of [ledger, new Ledger(committee)]) {
   const proofs = await client.settle([waited, presented]);
   assert.ok([waited, presented].every((it, nth) => it.position.equals(proofs[nth].position)));
   await assert.rejects(client.waitHonoured(left), SafetyViolation);
+  const upgraded = await client.upgrade(presented);
+  assert.ok(verifyPreconfirmation(committee, upgraded.bytes).position.equals(presented.position));
+  const [anchored, none] = await client.reanchor([presented.bytes, left.bytes]);
+  assert.ok(anchored.position.equals(presented.position) && !none);
 }
 """
 
@@ -174,5 +178,9 @@ async def restart(dev, client, stack):
         assert [proof.position for proof in proofs] == [waited.position, presented.position]
         with pytest.raises(SafetyViolation):
             await each.settle([left])
+        upgraded = await each.upgrade(presented)
+        assert upgraded.position == presented.position and upgraded.kind == "final"
+        anchored, none = await each.reanchor([presented.encoded, left.encoded])
+        assert (anchored.position, none) == (presented.position, None)
     _, said = await typescript.communicate()
     assert typescript.returncode == 0 and b"is being restarted" in said, said.decode()

@@ -207,7 +207,8 @@ export class Client {
 
   /**
    * The same pre-confirmation with a final certificate, from any member. Throws a `Refusal` if none
-   * has one in time: `Ledger.upgrade` then does. Throws `SafetyViolation` if a member has a rival.
+   * has one in time: `Ledger.upgrade` then does. Throws `SafetyViolation` if a member has a rival. If a
+   * restart has kept its position, the result has another header.
    */
   async upgrade(held: Preconfirmation, options: CallOptions = {}): Promise<Preconfirmation> {
     expectPreconfirmation(held);
@@ -218,6 +219,12 @@ export class Client {
     if (answer.status !== "answered") throw answer.refusal;
     const final = upgraded(held, asFinal(answer.value.certified));
     if (final) return final;
+    if (answer.value.id === held.id) {
+      // A restart keeps the position under another header, and ends the epoch (Z9).
+      const hasEnded = ({ epoch }: Committee) => epoch > held.certified.header.epoch;
+      if (!hasEnded(this.committee)) await this.refreshCommittees(hasEnded);
+      if (hasEnded(this.committee)) return answer.value;
+    }
     // Two headers that have one position cannot be on one chain.
     const certified = this.committees.rivalIn(held.certified.header.epoch, answer.value.certified);
     const rival = certified === answer.value.certified ? answer.value : { certified };

@@ -28,7 +28,12 @@ import { ensure, ProofError } from "./proof/error.js";
 import { type Claim, findEvidence, mayBeAbandoned, verifyEvidence } from "./proof/evidence.js";
 import { asFinal, type CertifiedHeader, type Header } from "./proof/header.js";
 import { type ExpectedPayment, type Paid, roundIn, verifyPayment } from "./proof/payment.js";
-import { type Preconfirmation, upgraded, verifyPreconfirmation } from "./proof/preconfirmation.js";
+import {
+  type Preconfirmation,
+  preconfirmationOf,
+  upgraded,
+  verifyPreconfirmation,
+} from "./proof/preconfirmation.js";
 import {
   type AbsenceProof,
   claimedRound,
@@ -47,7 +52,7 @@ import {
   verifySettlementProof,
 } from "./proof/settlement.js";
 import { checkSigned, type Transaction } from "./proof/transaction.js";
-import { claimOf, reanchorer } from "./reanchor.js";
+import { claimOf, isInItsBatch, reanchorer } from "./reanchor.js";
 import { type Code, isFinal, Refusal } from "./refusal.js";
 import { Restarts, type RestartWindow } from "./restart.js";
 import { inboxOf, Searches, type Source } from "./search.js";
@@ -396,7 +401,21 @@ export class Ledger {
     for await (const page of this.#joinByHeight(possible, joiner, options)) {
       for (const [each, proof] of page) proofs.set(each, proof);
     }
+    for (const each of possible) {
+      if (!proofs.get(each)) proofs.set(each, await this.#settledInPlace(each, options));
+    }
     return claims.map((each) => proofs.get(each));
+  }
+
+  /** The proof of the same id and position, which a restart may have kept (Z9). `claim` may be forged. */
+  async #settledInPlace(claim: Placed, options: CallOptions): Promise<LedgerProof | undefined> {
+    const [{ header }, { id, slot }] = [claim.certified, claim.inclusion];
+    if (header.epoch >= this.committee.epoch || !isInItsBatch(claim)) return undefined;
+    const status = await this.#lookUp(header.first.plus(slot), options).catch((error: unknown) => {
+      if (!(error instanceof Refusal && ["void", "pruned"].includes(error.code))) throw error;
+    });
+    if (status?.stage !== "settled" || status.id !== id) return undefined;
+    return { id, position: status.position, bytes: status.bytes };
   }
 
   /** Asks for the paths of the claims' batches, until one is not settled. Gives each claim with its proof. */
@@ -478,12 +497,23 @@ export class Ledger {
     await this.#restarts.look(round, options);
   }
 
-  /** `waitHonoured`, which then gives the pre-confirmation its final certificate. */
+  /**
+   * `waitHonoured`, which then gives the pre-confirmation its final certificate. If a restart has kept its
+   * position, the result has another header.
+   */
   async upgrade(
     held: Preconfirmation,
     { signal }: { signal?: AbortSignal } = {},
   ): Promise<Preconfirmation> {
-    await this.waitHonoured(held, { signal });
+    const { header, inclusion } = decodeSettlementProof(
+      (await this.waitHonoured(held, { signal })).bytes,
+    );
+    if (header.digest !== held.certified.header.digest && (await this.#kept(held, { signal }))) {
+      const bridge = await this.#settledHeader(header.height, { signal });
+      if (bridge.header.digest === header.digest)
+        return preconfirmationOf(bridge, inclusion, held.transaction);
+      throw new Refusal("internal", "The server's header is not that of its proof.");
+    }
     const settled = await this.#settledHeader(held.certified.header.height, { signal });
     await this.#refute(held, settled, signal);
     return upgraded(held, settled)!;

@@ -5,7 +5,7 @@ import { expectBytes } from "./arguments.js";
 import { binary, type Json } from "./http.js";
 import type { Committees } from "./proof/epochs.js";
 import { ensure, ProofError } from "./proof/error.js";
-import { decodePreconfirmation } from "./proof/preconfirmation.js";
+import { checkInclusion, decodePreconfirmation } from "./proof/preconfirmation.js";
 import {
   decodeSettlementProof,
   type FinalRound,
@@ -20,6 +20,17 @@ export function claimOf(file: Uint8Array): Placed {
   if (new TextDecoder().decode(file.subarray(0, 4)) !== "LKSP") return decodePreconfirmation(file);
   const { header, inclusion } = decodeSettlementProof(file);
   return { certified: { header }, inclusion };
+}
+
+/** Whether its path leads to its own header. */
+export function isInItsBatch({ certified: { header }, inclusion }: Placed): boolean {
+  try {
+    checkInclusion(inclusion, header.count, header.entriesRoot);
+    return true;
+  } catch (error) {
+    if (error instanceof ProofError) return false;
+    throw error;
+  }
 }
 
 /** Gives the new proof of each claim that a path proves. `round` is that of `body`, verified. */

@@ -15,7 +15,7 @@ from ._chain import Batch, CertificateKind, CertifiedHeader, Preconfirmation
 from ._committee import Committee
 from ._encoding import U64_MAX, Position
 from ._epochs import Committees
-from ._errors import Invalid, Refusal, require
+from ._errors import Invalid, Refusal, SafetyViolation, require
 from ._evidence import Claim
 from ._excerpt import Excerpt
 from ._fate import Fates
@@ -278,9 +278,39 @@ class Client(Settling, Fates):
     async def upgrade(self, held: Preconfirmation) -> Preconfirmation:
         """Waits, without limit, for the same pre-confirmation with a final certificate.
 
-        It comes from a member, or else from the ledger. A false one raises `SafetyViolation`.
+        It comes from a member, or else from the ledger. A false one raises `SafetyViolation`. It
+        is presented to a restart. If that keeps its position, the result has another header.
         """
         expect_preconfirmation(held)
+        async with self._restarts.minding(held):
+            try:
+                return await self._upgrade_unchanged(held)
+            except SafetyViolation:
+                if kept := await self._in_a_bridge(held):
+                    return kept
+                raise
+
+    async def _in_a_bridge(self, held: Preconfirmation) -> Preconfirmation | None:
+        """None if no restart keeps its position (Z9), so that a rival header proves it false."""
+        while True:
+            try:
+                final = await self.final_round()
+                if proof := await self._kept(held):
+                    certified = await self._settled_header(proof.header.height)
+                    if certified.header == proof.header:
+                        return replace(held, certified=certified, slot=proof.slot)
+                elif not (final and await self._restarts.may_yet_keep(held, final)):
+                    return None
+            except Refusal as refusal:
+                # Only the ledger can tell how an epoch has ended.
+                with suppress(Refusal):
+                    await self.refresh_committees()
+                has_ended = self.committees.closing(held.certified.header.epoch)
+                if refusal.retry.is_final or refusal.code == "pruned" or not has_ended:
+                    return None
+            await asyncio.sleep(POLL_S)
+
+    async def _upgrade_unchanged(self, held: Preconfirmation) -> Preconfirmation:
         pause_s = _FIRST_UPGRADE_PAUSE_S
         while held.kind == CertificateKind.EARLY:
             with suppress(Refusal):

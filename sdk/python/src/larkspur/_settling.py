@@ -7,7 +7,8 @@ from contextlib import suppress
 from functools import partial
 
 from ._arguments import expect, expect_key
-from ._chain import Preconfirmation
+from ._chain import Header, Preconfirmation
+from ._crypto import EntryProof
 from ._encoding import Path
 from ._errors import Invalid, Refusal, SafetyViolation
 from ._evidence import Claim, Evidence, Opening
@@ -157,9 +158,11 @@ class Settling(LedgerCalls):
         """
         claims = [claim_of(each) for each in old]
         newest = (await self.refresh_committees()).newest
-        return await reanchor(
+        proofs = await reanchor(
             claims, newest, lambda heights: self._header_paths(heights[:_MAX_SETTLE_HEIGHTS])
         )
+        pairs = zip(proofs, claims, strict=True)
+        return [proof or await self._settled_in_place(*claim) for proof, claim in pairs]
 
     async def _check_unsettled(
         self, held: Preconfirmation, final: FinalRound | None
@@ -177,6 +180,24 @@ class Settling(LedgerCalls):
         rival = await self._settled_header(min(header.height, final.settled_height))
         await self._refute(held, Claim(rival))
         return None
+
+    async def _settled_in_place(self, header: Header, slot: EntryProof) -> SettlementProof | None:
+        """The ledger's proof of the same id and position, which a restart may have kept (Z9).
+
+        Nothing of `header` need be genuine.
+        """
+        if header.epoch >= self.committees.newest.epoch:
+            return None
+        try:
+            slot.check(header.count, header.entries_root)
+            proof = await self._served_inclusion(header.position(slot.entry))
+        except Invalid:
+            return None
+        except Refusal as refusal:
+            if refusal.code in ("void", "pruned"):
+                return None
+            raise
+        return proof if isinstance(proof, SettlementProof) and proof.id == slot.id else None
 
     async def _kept(self, held: Preconfirmation) -> SettlementProof | None:
         """Its proof, if a restart has kept its position under another header (Z8)."""
