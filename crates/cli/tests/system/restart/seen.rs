@@ -1,50 +1,64 @@
 //! A restart keeps every confirmation that it can see (Z10), and no loss of a batch leaves it impossible.
 
-use std::{fs, os::unix::fs::FileExt, path::Path, process::Stdio, time::Duration};
+use std::{
+    fs,
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+    process::Stdio,
+    time::Duration,
+};
 
-use larkspur_client::{Outcome, Source};
+use larkspur_client::{MemberStatus, Outcome, Source};
 use larkspur_harness::{Topology, cluster::Options, faults::Action};
 use larkspur_proof::{MemberId, Preconfirmation};
 use tokio::{net::TcpSocket, process::Command};
 
 use super::drill::{Drill, own};
 use crate::{
-    damage::{flip, harm},
+    damage::{flip, harm, logs},
     stage::{BINARY, http_get, larkspur, until, within},
 };
 
 /// Settles a payment, and then lets no more batches be posted.
-async fn start_and_cut(options: Options) -> Drill {
+pub async fn start_and_cut(options: Options) -> Drill {
     let drill = Drill::start(options).await;
     drill.stage.client.wait_honoured(&drill.unnoted_payment().await).await.unwrap();
     drill.cut_from_ledger(true);
     drill
 }
 
-async fn lose_every_disk(drill: &mut Drill) {
+pub async fn lose_every_disk(drill: &mut Drill) {
     drill.hit(Action::Kill, 0..4).await;
     (0..4).for_each(|member| fs::remove_dir_all(drill.data(member)).unwrap());
     drill.cut_from_ledger(false);
     drill.make_new_members().await;
 }
 
+/// Waits until each member has certified so many batches after that of `paid`, and has written `paid`.
+async fn until_all_store(drill: &Drill, paid: &Preconfirmation, later: u64) {
+    let (height, bytes) =
+        (paid.header().height.plus(later), paid.transaction.as_ref().unwrap().bytes());
+    for member in 0..4 {
+        let is_past =
+            |it: &MemberStatus| it.certified.as_ref().is_some_and(|it| it.header.height >= height);
+        drill.stage.status_once(MemberId(member), "certifies it", is_past).await;
+        let has_it =
+            |log: &PathBuf| fs::read(log).unwrap().windows(bytes.len()).any(|it| it == bytes);
+        until("it is written", async || logs(&drill.data(member)).iter().any(has_it)).await;
+    }
+}
+
 /// Kills the members once each has certified so many batches after a payment's, and harms that on each disk.
 async fn lose_a_batch(drill: &mut Drill, later: u64, how: fn(&Path, u64)) -> Preconfirmation {
     let lost = drill.stage.till.confirm(1).await.remove(0);
-    for member in 0..4 {
-        let is_past = |it: &larkspur_client::MemberStatus| {
-            let height = lost.header().height.plus(later);
-            it.certified.as_ref().is_some_and(|it| it.header.height >= height)
-        };
-        drill.stage.status_once(MemberId(member), "certifies it", is_past).await;
-    }
+    until_all_store(drill, &lost, later).await;
     drill.hit(Action::Kill, 0..4).await;
     (0..4).for_each(|it| harm(&drill.data(it), lost.transaction.as_ref().unwrap().bytes(), how));
     drill.cut_from_ledger(false);
     lost
 }
 
-async fn present(drill: &Drill, directory: &str, held: &[Preconfirmation]) {
+pub async fn present(drill: &Drill, directory: &str, held: &[Preconfirmation]) {
     drill.save(directory, held);
     drill.ok(&format!("restart present {directory}")).await;
 }
@@ -63,10 +77,7 @@ async fn confirmations_with_only_early_certificates_are_kept_from_the_disks() {
     let withdrawal = drill.force_withdrawal().await;
 
     drill.make_new_members().await;
-    assert_eq!(drill.gather().await, [0, 1, 2, 3]);
-    drill.write_plan("").await;
-    drill.refused(&drill.approve(0), "neither the ledger nor the plan").await;
-    drill.announce().await;
+    assert_eq!(drill.announce().await, 4);
     present(&drill, "paid", std::slice::from_ref(&lost)).await;
     drill.carry_out(&[0, 1, 2], &[]).await;
     drill.finish(&[held, vec![lost]].concat(), &withdrawal).await;
@@ -98,16 +109,11 @@ async fn what_members_confirm_after_the_window_gets_a_window_of_its_own() {
 
     drill.hit(Action::Restart, 0..4).await;
     let later = drill.stage.till.confirm(3).await;
-    for member in 0..4 {
-        let has_them = |it: &larkspur_client::MemberStatus| {
-            let end = it.certified.as_ref().map(|it| it.header.end());
-            later.iter().all(|held| Some(held.position()) < end)
-        };
-        drill.stage.status_once(MemberId(member), "certifies them", has_them).await;
-    }
-    drill.stage.till.confirm(1).await;
+    until_all_store(&drill, &later[0], 2).await;
     drill.hit(Action::Kill, 0..4).await;
     drill.refused(&drill.sign(0, "--lost --abandon"), "your member has run since").await;
+    drill.write_plan("").await;
+    drill.refused(&drill.approve(0), "neither the ledger nor the plan").await;
 
     let withdrawal = drill.force_withdrawal().await;
     drill.announce().await;
@@ -200,9 +206,10 @@ async fn a_spare_is_not_seated_with_batches_that_the_ledger_lacks() {
     lose_every_disk(&mut drill).await;
 
     drill.write_plan("spare/entry.json").await;
-    let approve =
-        "restart approve restart.lkrp --new-config spare/member.toml --drop-confirmations";
-    drill.refused(approve, "which the ledger lacks").await;
+    let approve = "restart approve restart.lkrp --new-config spare/member.toml";
+    for flag in ["", "--drop-confirmations"] {
+        drill.refused(&format!("{approve} {flag}"), "which the ledger lacks").await;
+    }
     let gathered = drill.ok("restart gather --config spare/member.toml").await;
     assert!(gathered["posted_height"].as_u64() >= Some(held.header().height.0), "{gathered}");
     drill.refused(approve, "nothing was approved").await;
