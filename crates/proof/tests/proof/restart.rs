@@ -239,3 +239,15 @@ fn files_of_version_1_keep_their_bytes_and_digests_and_a_plan_commits_to_its_att
     let stripped = RestartPlan { terms: attested.terms, ..plain };
     assert_eq!(stripped.next(&old.committee).err(), Some(PlanError::Altered));
 }
+
+/// A ledger that is cut off from its clients closes such rounds on schedule.
+#[test]
+#[should_panic(expected = "rounds that nobody reached have ended the window")]
+fn known_issue_a_ledger_that_is_cut_off_uses_up_a_restarts_window() {
+    let both @ (old, _) = &committees();
+    let (known, mut windows) = (Committees::from(old.committee.clone()), Windows::default());
+    let notice = forced(old, 9, &notice(both, 10_000).to_bytes());
+    windows.read(&known, &round(old, 1, 1_000, vec![notice]));
+    (2..20).for_each(|it| windows.read(&known, &round(old, it, it * 1_000, Vec::new())));
+    assert!(windows.all()[0].is_open(), "rounds that nobody reached have ended the window");
+}
