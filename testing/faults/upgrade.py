@@ -187,7 +187,10 @@ class UpgradeEpisodes(MirrorEpisodes):
     ) -> Counter[str]:
         counts = Counter(other_proofs=len(proofs))
         for file, code in proofs.items():
-            self._expect(new("verify", file)[0] == code, f"{file} does not verify")
+            kind = "absence" if code == DEAD else "payment"
+            self._expect(
+                new("verify", f"--kind={kind}", file)[0] == code, f"{file} does not verify"
+            )
             if code == DONE:
                 self._expect(new("status", "--wait", file)[0] == DONE, f"{file} is not final")
         for name, confirmed in sent.items():

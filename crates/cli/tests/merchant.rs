@@ -480,8 +480,13 @@ fn fetched_closing_proofs_let_verify_follow_the_committee_offline() {
     drop(server);
 
     let verify = |file| shop.run(&format!("verify {file} --closing-proofs epochs.lkcp")).0;
-    let files = ["old", "new", "forged", "epochs.lkcp", "evidence.lkev", "rival.lkcp"];
-    assert_eq!(files.map(verify), [0, 0, 3, 0, 0, 6]);
+    assert_eq!(["old", "new", "forged", "evidence.lkev"].map(verify), [0, 0, 3, 3]);
+    let others = [
+        "epochs.lkcp --kind closing-proofs",
+        "evidence.lkev --kind evidence",
+        "rival.lkcp --kind closing-proofs",
+    ];
+    assert_eq!(others.map(verify), [0, 0, 6]);
     assert_eq!(shop.run("verify old --closing-proofs new").0, 3);
 }
 
@@ -602,8 +607,10 @@ fn verify_checks_every_file_and_succeeds_only_if_each_proves_something() {
         AbsenceProof::sign(proof.round, shop.fixture.transaction(0, 9), &shop.fixture.ledger);
     shop.write("dead.lkap", absence.to_bytes());
     shop.write("6f.0.proof", absence.to_bytes());
-    assert_eq!(["verify dead.lkap", "verify 6f.0.proof"].map(|it| shop.run(it).0), [7, 3]);
-    for (others, code) in [("", 0), ("absent ", 1), ("absent moved ", 3), ("dead.lkap ", 1)] {
+    let files = ["dead.lkap", "6f.0.proof", "dead.lkap --kind absence"];
+    assert_eq!(files.map(|it| shop.run(&format!("verify {it}")).0), [3, 3, 7]);
+    assert_eq!(shop.run("verify dead.lkap 6f.0.proof --kind absence").0, 1);
+    for (others, code) in [("", 0), ("absent ", 1), ("absent moved ", 3), ("dead.lkap ", 3)] {
         let output =
             shop.command(&format!("verify a.lkpc {others}a.lksp a.json")).output().unwrap();
         let lines = String::from_utf8(output.stdout).unwrap();
@@ -702,17 +709,17 @@ fn a_closing_proof_passes_for_no_payment_and_is_valid_only_if_it_was_checked() {
     let next = shop.fixture.successor(4..8, |_| {});
     let closing = ClosingProof::of(&shop.fixture.log().close(2, &next)).unwrap().to_bytes();
     shop.write("b.lkpc", closing.clone());
-    for name in ["b", "b.receipt.json", "b.LKPC", "6f.0.proof"] {
+    for name in ["b", "b.receipt.json", "b.LKPC", "6f.0.proof", "b.lkcp", "b.lkev", "b.lkap"] {
         shop.write(name, closing.clone());
         shop.assert_fails(&format!("verify {name}"), 3, "proves no position");
         assert_eq!(shop.run(&format!("verify {name} --kind closing-proofs")).0, 0);
     }
-    shop.write("b.lkcp", closing);
     shop.assert_fails("verify b.lkcp --kind payment", 3, "proves no position");
     let files = ["b.lkcp", "b.lkcp b.lkcp", "b.lkpc", "a.lkpc b.lkcp", "b.lkcp a.lksp"];
-    assert_eq!(files.map(|it| shop.run(&format!("verify {it}")).0), [0, 0, 3, 1, 1]);
+    assert_eq!(files.map(|it| shop.run(&format!("verify {it}")).0), [3; 5]);
+    assert_eq!(shop.run("verify b.lkcp b.lkcp --kind closing-proofs").0, 0);
     shop.write("next.json", next.json().into());
-    shop.assert_fails("verify b.lkcp --committee next.json", 3, "epoch");
+    shop.assert_fails("verify b.lkcp --kind closing-proofs --committee next.json", 3, "epoch");
 }
 
 #[test]

@@ -16,11 +16,10 @@ use crate::{
 /// Verify pre-confirmations, settlement proofs, receipts, evidence or closing proofs, offline
 ///
 /// It reads the files and the committee file, and connects to nobody. A proof from a later epoch
-/// than that file's also needs --closing-proofs. A valid absence proof exits with 7, because it shows that its transaction is dead.
+/// than that file's also needs --closing-proofs. It checks every file, and exits with 0 only if all are valid.
 ///
-/// It checks every file, and exits with 0 only if all are valid. If one is of a transaction, all must be.
-///
-/// A file must prove a transaction's position, unless --kind or its extension says otherwise.
+/// Each file must prove a transaction's position, whatever it is called, unless --kind says otherwise.
+/// With `--kind absence`, a valid proof exits with 7, because it shows that its transaction is dead.
 ///
 /// On Ethereum, a proof that rests on a round also needs --ethereum-url, or else --round-digest.
 #[derive(clap::Args)]
@@ -28,9 +27,9 @@ pub struct Args {
     /// A proof of any kind, the HTTP API's JSON with one, or a receipt from `larkspur receipt`
     #[arg(value_name = "FILE", required_unless_present = "fingerprint")]
     files: Vec<PathBuf>,
-    /// What each file must be [default: by its extension, which is `payment` for all but .lkap, .lkev and .lkcp]
-    #[arg(long)]
-    kind: Option<Kind>,
+    /// What each file must be
+    #[arg(long, default_value = "payment")]
+    kind: Kind,
     /// Check only the committee file, and print its fingerprint
     #[arg(long, conflicts_with = "files")]
     fingerprint: bool,
@@ -52,54 +51,28 @@ pub async fn run(args: Args, output: Output) -> Result {
     }
     let verifier = Verifier { args: &args, known, client: OnceCell::new(), output };
     if let [path] = &args.files[..] {
-        return verifier.verify(path).await.map(drop);
+        return verifier.verify(path).await;
     }
-    let (mut exits, mut has_transaction, mut other) = (Vec::new(), false, None);
+    let mut exits = Vec::new();
     for path in &args.files {
-        match verifier.verify(path).await {
-            Ok(Subject::Transaction) => has_transaction = true,
-            Ok(Subject::Committee) => other = Some(path),
-            Err(failure) => {
-                exits.push(failure.exit());
-                failure.context(path.display().to_string()).report(output, &Stderr::Direct);
-            }
+        if let Err(failure) = verifier.verify(path).await {
+            exits.push(failure.exit());
+            failure.context(path.display().to_string()).report(output, &Stderr::Direct);
         }
     }
-    let Some(&first) = exits.first() else {
-        // Exit code 0 would say that all are paid.
-        let Some(path) = other.filter(|_| has_transaction) else { return Ok(()) };
-        return Err(anyhow!("{} is of no transaction, unlike other files", path.display()))
-            .advise("verify evidence and closing proofs apart from payments");
-    };
+    let Some(&first) = exits.first() else { return Ok(()) };
     let exit = if exits.contains(&Exit::Invalid) { Exit::Invalid } else { first };
     Err(Failure::new(exit, anyhow!("{} of {} files did not verify", exits.len(), args.files.len())))
 }
 
-/// What the caller takes a file for. Its bytes do not decide, or their author would choose what the
-/// exit code means.
+/// What the caller takes a file for. Neither its bytes nor its name decide, or its author would choose
+/// what the exit code means.
 #[derive(Clone, Copy, clap::ValueEnum)]
 enum Kind {
     Payment,
     Absence,
     Evidence,
     ClosingProofs,
-}
-
-impl Kind {
-    fn by_name(path: &Path) -> Self {
-        match path.extension().and_then(|it| it.to_str()) {
-            Some("lkap") => Self::Absence,
-            Some("lkev") => Self::Evidence,
-            Some("lkcp") => Self::ClosingProofs,
-            _ => Self::Payment,
-        }
-    }
-}
-
-/// What a valid file is about.
-enum Subject {
-    Transaction,
-    Committee,
 }
 
 struct Verifier<'a> {
@@ -110,10 +83,10 @@ struct Verifier<'a> {
 }
 
 impl Verifier<'_> {
-    async fn verify(&self, path: &Path) -> Result<Subject> {
+    async fn verify(&self, path: &Path) -> Result {
         let (invalid, output) = (|error| user::invalid(path, &error), self.output);
         let is_alone = self.args.files.len() == 1;
-        let kind = self.args.kind.unwrap_or_else(|| Kind::by_name(path));
+        let kind = self.args.kind;
         let document = match kind {
             Kind::ClosingProofs => Document::of(path, user::read_closing_proofs(path)?)?,
             _ => Document::read(path)?,
@@ -126,7 +99,7 @@ impl Verifier<'_> {
             Document::Receipt(receipt) => {
                 let settlement = receipt.decode(path)?;
                 settlement.verify(path, self.client().await?, self.args.round_digest).await?;
-                return settlement.print("valid: ", path, output).map(|()| Subject::Transaction);
+                return settlement.print("valid: ", path, output);
             }
         };
         match kind {
@@ -142,18 +115,14 @@ impl Verifier<'_> {
                 }
                 user::learn(path, bytes, &mut known)?;
                 let listing = Listing::of(&known);
-                output
-                    .print(&listing, format_args!("valid:\n{listing}"))
-                    .map(|()| Subject::Committee)
+                output.print(&listing, format_args!("valid:\n{listing}"))
             }
             Kind::Evidence => {
                 let evidence = Evidence::from_bytes(bytes).map_err(invalid)?;
                 let committee = self.known.nearest(evidence.first.certified.header().epoch);
                 let verdict = evidence.verify_in(&self.known).map_err(invalid)?;
                 let accusation = Accusation::of(&verdict, committee, path);
-                output
-                    .print(&accusation, format_args!("valid: {accusation}"))
-                    .map(|()| Subject::Committee)
+                output.print(&accusation, format_args!("valid: {accusation}"))
             }
             // No exit code would be safe: 0 says that all are paid, and 7 allows paying again.
             Kind::Absence if !is_alone => Err(anyhow!("it is an absence proof"))
@@ -164,19 +133,22 @@ impl Verifier<'_> {
                 Err(user::dead(&proof))
             }
             Kind::Payment => {
-                let is_other_kind =
-                    matches!(bytes.first_chunk(), Some(b"LKAP" | b"LKEV" | b"LKCP"));
-                let inclusion =
-                    user::decode_proof(path, bytes).map_err(|it| match is_other_kind {
-                        true => it.advise("it shows no payment. If you expected that, pass --kind"),
-                        false => it,
-                    })?;
+                let other_kind = match bytes.first_chunk() {
+                    Some(b"LKAP") => Some("absence"),
+                    Some(b"LKEV") => Some("evidence"),
+                    Some(b"LKCP") => Some("closing-proofs"),
+                    _ => None,
+                };
+                let inclusion = user::decode_proof(path, bytes).map_err(|it| match other_kind {
+                    Some(kind) => it.advise(format!(
+                        "it shows no payment. If you expected none, pass --kind {kind}"
+                    )),
+                    None => it,
+                })?;
                 self.check(path, &inclusion).await?;
                 let mut summary = Summary::of(&inclusion);
                 summary.file = (!is_alone).then(|| path.to_owned());
-                output
-                    .print(&summary, format_args!("valid: {summary}"))
-                    .map(|()| Subject::Transaction)
+                output.print(&summary, format_args!("valid: {summary}"))
             }
         }
     }

@@ -154,9 +154,11 @@ async fn a_transaction_that_members_call_expired_is_dead_only_if_nobody_forced_i
 
     stage.cluster.heal_all().await.unwrap();
     assert_eq!(run(&stage, 0, "fate paid.lktx --wait").await["fate"], "settled");
-    for dead in
-        ["fate lost.lktx --wait --out lost.lkap", "verify lost.lkap", "status lost.lktx --wait"]
-    {
+    for dead in [
+        "fate lost.lktx --wait --out lost.lkap",
+        "verify --kind absence lost.lkap",
+        "status lost.lktx --wait",
+    ] {
         run(&stage, 7, dead).await;
     }
     run(&stage, 4, "force --again lost.lktx").await;

@@ -42,5 +42,9 @@ async fn verify_takes_the_closing_proofs_of_a_first_epoch() {
     let stage = Stage::start(committee_of(4)).await;
     let dir = stage.cluster.layout().dir();
     until("it fetches", async || larkspur(dir, "epoch fetch --out none.lkcp").await.0 == 0).await;
-    assert_ne!(larkspur(dir, "verify none.lkcp").await.0, 3, "its own file is called invalid");
+    assert_ne!(
+        larkspur(dir, "verify --kind closing-proofs none.lkcp").await.0,
+        3,
+        "its own file is called invalid"
+    );
 }
