@@ -3,6 +3,7 @@
 use std::{
     collections::BTreeMap,
     env, fs,
+    io::ErrorKind,
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     time::UNIX_EPOCH,
@@ -25,8 +26,9 @@ pub struct Directory {
     pub found: BTreeMap<u64, Vec<Transaction>>,
     /// Other wallets may have the same identity, so their payments may be among those found.
     pub may_share_identity: bool,
-    /// Whether it is where it was made. That does not rule out a snapshot.
-    pub is_original: bool,
+    /// Why nothing shows that it is the wallet's newest state. `None` does not rule out a snapshot of the
+    /// whole machine.
+    pub doubt: Option<String>,
     /// It has gone back since its last sending, or has not finished its latest search of the log.
     pub has_gap: bool,
     identity: String,
@@ -40,7 +42,8 @@ pub struct Attempt {
 
 impl Directory {
     pub fn read(path: &Path) -> Result<Self> {
-        let (mut this, mut is_marked) = (Self::default(), false);
+        let doubt = Some("its release kept no record of where it was made".into());
+        let (mut this, mut is_marked) = (Self { doubt, ..Self::default() }, false);
         let mut latest_search = None;
         for entry in fs::read_dir(path)? {
             let entry = entry?;
@@ -74,6 +77,10 @@ impl Directory {
         ensure!(is_marked || !this.keys.is_empty(), "it holds no wallet");
         ensure!(this.found.is_empty() || !this.identity.is_empty(), "its `identity` is missing");
         this.has_gap |= matches!(latest_search, Some((_, true)));
+        if this.keys.is_empty() {
+            // Its note is then only of its making, and whoever pays with it may keep another.
+            this.doubt.get_or_insert("it has no key".into());
+        }
         this.closing_proofs.sort();
         Ok(this)
     }
@@ -94,10 +101,22 @@ impl Directory {
         let line = read_checked(file)?;
         let mut words = line.split_whitespace();
         self.identity = words.next().with_context(|| damaged(file))?.into();
-        self.is_original = origin(directory).is_some_and(|it| words.nth(1) == Some(&it));
-        let length = |file: PathBuf| fs::metadata(file).map_or(0, |it| it.len());
-        let noted = notes().map_or(0, |it| length(it.join(&self.identity)));
-        self.has_gap = length(directory.join("tally")) < noted;
+        let is_in_place = origin(directory).is_some_and(|it| words.nth(1) == Some(&it));
+        let note = notes().context("set XDG_STATE_HOME or HOME as the wallet had it")?;
+        let note = note.join(&self.identity);
+        let (counted, noted) = (length(&directory.join("tally"))?, length(&note)?);
+        self.has_gap = counted < noted;
+        // A snapshot of a volume keeps inodes, so only a note of every sending is evidence.
+        self.doubt = if !is_in_place {
+            Some("it is not where it was made".into())
+        } else if noted == 0 || noted < counted {
+            let note = note.display();
+            Some(format!(
+                "the note {note} is missing or behind: set XDG_STATE_HOME as the wallet had it"
+            ))
+        } else {
+            None
+        };
         Ok(())
     }
 
@@ -114,6 +133,14 @@ impl Directory {
             }
         }
         Ok(())
+    }
+}
+
+/// It is 0 for a file that does not exist.
+fn length(file: &Path) -> Result<u64> {
+    match fs::metadata(file) {
+        Err(it) if matches!(it.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => Ok(0),
+        found => Ok(found.with_context(|| format!("cannot read {}", file.display()))?.len()),
     }
 }
 

@@ -1,4 +1,5 @@
 mod directory;
+mod lookalikes;
 
 use std::{collections::BTreeMap, fmt, path::PathBuf};
 
@@ -10,7 +11,10 @@ use larkspur_proof::{ClosingProof, Transaction, codec::Codec};
 use larkspur_store::small_file;
 use serde_json::{Value, json};
 
-use self::directory::{Attempt, CANCELLED, Directory, damaged};
+use self::{
+    directory::{Attempt, CANCELLED, Directory, damaged},
+    lookalikes::Lookalikes,
+};
 use crate::{
     common::{Advise, Exit, Failure, Output, Result, TrustArgs},
     user,
@@ -39,7 +43,7 @@ enum Command {
 struct Export {
     /// The wallet's directory
     directory: PathBuf,
-    /// Also report the keys in this file, one a line. A search may have found payments whose keys the directory lacks
+    /// Also report the keys in this file, one a line, with no quotes or padding. A search may have found payments whose keys the directory lacks
     #[arg(long, value_name = "FILE")]
     keys: Option<PathBuf>,
     /// No other copy of this wallet has paid anything that this one lacks
@@ -79,8 +83,13 @@ pub async fn run(args: Args, output: Output) -> Result {
     let mut directory = Directory::read(&args.directory)
         .with_context(|| format!("cannot export {}", args.directory.display()))
         .advise("give the wallet's own directory, and restore any damaged file from a backup")?;
-    for (_, key) in args.keys.as_deref().map(user::read_lines).transpose()?.unwrap_or_default() {
-        directory.keys.entry(key).or_default();
+    let listed = args.keys.as_deref().map(user::read_lines).transpose()?.unwrap_or_default();
+    let (lookalikes, mut doubts) = (Lookalikes::of(&directory), BTreeMap::new());
+    for (_, line) in &listed {
+        doubts.extend(lookalikes.doubt(line).map(|why| (line.clone(), why)));
+    }
+    for (_, line) in listed {
+        directory.keys.entry(line).or_default();
     }
     let (is_own_follower, ledger_url) = (args.own_follower.is_some(), args.own_follower);
     let options = Options { is_own_follower, ledger_url, ..Options::default() };
@@ -91,13 +100,15 @@ pub async fn run(args: Args, output: Output) -> Result {
             _ = client.learn(proof).await;
         }
     }
-    let may_be_a_copy = directory.has_gap || !(directory.is_original || args.newest);
+    let may_be_a_copy = directory.has_gap || (directory.doubt.is_some() && !args.newest);
     let rows = std::mem::take(&mut directory.keys).into_iter().map(|(name, attempts)| {
         let found = directory.found.remove(&directory.digest(&name)).unwrap_or_default();
         let may_share_identity = directory.may_share_identity;
         let key =
             Key { client: client.clone(), attempts, found, may_share_identity, waits: args.wait };
-        tokio::spawn(async move { Row(Some(name), key.row(may_be_a_copy).await) })
+        let copy = || "this directory has not paid it, but may be a copy".into();
+        let doubt = doubts.remove(&name).or_else(|| may_be_a_copy.then(copy));
+        tokio::spawn(async move { Row(Some(name), key.row(doubt).await) })
     });
     let (mut rows, mut unknown) = (stream::iter(rows).buffered(KEYS_AT_ONCE), 0);
     while let Some(row) = rows.next().await.transpose()? {
@@ -113,10 +124,15 @@ pub async fn run(args: Args, output: Output) -> Result {
     }
     if may_be_a_copy {
         let error = anyhow!("this directory may be a copy, which may lack keys that were paid");
-        let advice = if directory.has_gap {
-            "it was restored or copied: let the old release finish its search of the log in it"
-        } else {
-            "pass --newest only if no other copy, even a lost one, has paid anything that it lacks"
+        let advice = match directory.doubt.filter(|_| !directory.has_gap) {
+            Some(doubt) => format!(
+                "{doubt}. Pass --newest only if it was never restored, and no other copy, even a lost \
+                 one, has paid anything that it lacks"
+            ),
+            None => {
+                "it was restored or copied: let the old release finish its search of the log in it"
+                    .into()
+            }
         };
         return Err(Failure::new(Exit::Unknown, error).advise(advice));
     }
@@ -141,12 +157,11 @@ struct Key {
 }
 
 impl Key {
-    async fn row(self, may_be_a_copy: bool) -> Outcome {
-        match self.outcome().await {
-            Ok(Outcome::Cancelled | Outcome::Unpaid(_)) if may_be_a_copy => {
-                Outcome::Unknown("this directory has not paid it, but may be a copy".into())
-            }
-            outcome => outcome.unwrap_or_else(|error| Outcome::Unknown(format!("{error:#}"))),
+    /// With a `doubt`, it gives no outcome that allows a payment.
+    async fn row(self, doubt: Option<String>) -> Outcome {
+        match (self.outcome().await, doubt) {
+            (Ok(Outcome::Cancelled | Outcome::Unpaid(_)), Some(why)) => Outcome::Unknown(why),
+            (outcome, _) => outcome.unwrap_or_else(|error| Outcome::Unknown(format!("{error:#}"))),
         }
     }
 

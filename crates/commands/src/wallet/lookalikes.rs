@@ -1,0 +1,90 @@
+//! A line of `--keys` that the wallet does not know may be a new key, or a paid one that another program has
+//! quoted, padded or rewritten on its way into the list. Only the first may be called unpaid.
+
+use std::collections::HashMap;
+
+use super::directory::Directory;
+
+/// No wallet took a longer key.
+const MAX_KEY_BYTES: usize = 100;
+const SEPARATORS: [char; 4] = [',', ';', '|', '\t'];
+const QUOTES: [char; 7] = ['"', '\'', '`', '“', '”', '‘', '’'];
+
+pub struct Lookalikes<'a> {
+    directory: &'a Directory,
+    /// The directory's keys, by their [outlines](outline).
+    keys: HashMap<String, &'a str>,
+}
+
+impl<'a> Lookalikes<'a> {
+    pub fn of(directory: &'a Directory) -> Self {
+        Self { directory, keys: directory.keys.keys().map(|it| (outline(it), &it[..])).collect() }
+    }
+
+    /// Why a line that is not one of the wallet's keys may still stand for one.
+    pub fn doubt(&self, line: &str) -> Option<String> {
+        if self.directory.keys.contains_key(line) || self.is_found(line) {
+            return None;
+        }
+        if line.len() > MAX_KEY_BYTES {
+            return Some(format!("no key has over {MAX_KEY_BYTES} bytes: list only the key"));
+        }
+        for part in runs_of_columns(line) {
+            if let Some(key) = self.keys.get(&outline(part)) {
+                return Some(format!("this line may stand for the wallet's key {key:?}"));
+            }
+            let spellings = [part.to_owned(), part.to_lowercase(), part.to_uppercase()];
+            if let Some(key) = spellings.iter().find(|it| self.is_found(it)) {
+                return Some(format!("this line may stand for the key {key:?}, which was found"));
+            }
+        }
+        let flaw = if bare(line) != line {
+            "has spaces, quotes or a separator around it"
+        } else if line.contains(is_invisible) {
+            "has a tab, or a character that cannot be seen"
+        } else if line.contains("E+") && line.replace(',', ".").parse::<f64>().is_ok() {
+            "is a number that a spreadsheet has rounded"
+        } else {
+            return None;
+        };
+        Some(format!("this line {flaw}: list the key exactly as it was paid"))
+    }
+
+    fn is_found(&self, key: &str) -> bool {
+        self.directory.found.contains_key(&self.directory.digest(key))
+    }
+}
+
+/// Each run of neighbouring columns, as a key may have a separator in it. Padding also separates columns.
+fn runs_of_columns(line: &str) -> Vec<&str> {
+    let cuts = line.match_indices(SEPARATORS).chain(line.match_indices("  ")).map(|(at, _)| at);
+    let cuts = Vec::from_iter([0, line.len()].into_iter().chain(cuts));
+    let from = |&start| cuts.iter().filter_map(move |&end| line.get(start..end));
+    cuts.iter().flat_map(from).map(bare).filter(|it| !it.is_empty()).collect()
+}
+
+fn bare(text: &str) -> &str {
+    text.trim_matches(|it: char| {
+        it.is_whitespace() || is_invisible(it) || SEPARATORS.contains(&it) || QUOTES.contains(&it)
+    })
+}
+
+/// The standard library escapes what cannot be printed, and also the marks that combine with a letter.
+fn is_invisible(character: char) -> bool {
+    let after_a_letter = format!("a{character}");
+    let is_escaped = after_a_letter.escape_debug().count() > 2 && !character.is_ascii_graphic();
+    is_escaped || character == char::REPLACEMENT_CHARACTER
+}
+
+/// What databases and spreadsheets leave of a key: its words, without case, punctuation or leading zeros.
+fn outline(key: &str) -> String {
+    let key = key.to_lowercase();
+    let words =
+        Vec::from_iter(key.split(|it: char| !it.is_alphanumeric()).filter(|it| !it.is_empty()));
+    let joined = words.concat();
+    // A UUID is written with or without its hyphens.
+    if joined.len() == 32 && joined.bytes().all(|it| it.is_ascii_hexdigit()) {
+        return joined;
+    }
+    Vec::from_iter(words.iter().map(|it| it.trim_start_matches('0'))).join(" ")
+}
