@@ -63,6 +63,8 @@ impl Order {
     }
 
     /// The order that a request's UUIDv7 or ULID names. Its deadline is 240 s after the time in that id.
+    ///
+    /// The payload may have the id only as [`name`](Self::name) does: a UUID in lower case, a ULID in upper case.
     pub fn from_id(
         network: NetworkId,
         sender: PublicKey,
@@ -73,7 +75,19 @@ impl Order {
             "an order's id must be a UUIDv7 or a ULID, which holds a time",
         ))?;
         let order = Self::new(network, sender, name, time_ms + ID_LIFETIME_MS, payload);
-        order.check().map(|()| order)
+        order.check()?;
+        let is_respelt = |usual: &str| {
+            let mut pieces = order.payload.windows(usual.len());
+            pieces.any(|it| it.eq_ignore_ascii_case(usual.as_bytes()) && it != usual.as_bytes())
+        };
+        if is_respelt(&order.name) || is_respelt(&order.name.replace('-', "")) {
+            return Err(Error::Malformed(
+                "an order's payload has its id in another case than its name, so a retry could pay \
+                 again. Use the name, unless this payload may have been paid: see \
+                 docs/integrate/paying.md",
+            ));
+        }
+        Ok(order)
     }
 
     /// Checks that each field is within its range, as decoding and paying do.

@@ -59,3 +59,13 @@ def test_a_wrong_field_is_named_and_no_buffer_is_kept():
                 replace(order, **{field: value})
     with pytest.raises(ValueError):
         replace(order, name="\ud800")
+
+
+@pytest.mark.parametrize("it", VECTORS["ids"])
+def test_a_payload_may_have_the_id_only_as_the_orders_name_spells_it(it):
+    name, swapped = it["name"].encode(), it["name"].swapcase().encode()
+    for payload in b"pay 5 for " + name, name.replace(b"-", b""):
+        assert Order.from_id(NETWORK, KEY.public, it["id"], payload).payload == payload
+    for payload in swapped, swapped.replace(b"-", b""), bytearray(name + b" " + swapped + b"."):
+        with pytest.raises(ValueError, match="another case"):
+            Order.from_id(NETWORK, KEY.public, it["id"], payload)

@@ -16,6 +16,9 @@ const ULID_DIGITS = "0123456789ABCDEFGHJKMNPQRSTVWXYZ";
 const ULID = new RegExp(`^[${ULID_DIGITS}]{26}$`, "i");
 /** From an id's time to its order's deadline. It leaves a minute of the usual limit for a fast clock. */
 const ID_LIFETIME_MS = 240_000;
+const RESPELT_ID =
+  "payload has its id in another case than its name, so a retry could pay again. Use the name, " +
+  "unless this payload may have been paid: see docs/integrate/paying.md";
 
 export interface OrderFields {
   /** `committee.network`. */
@@ -74,7 +77,10 @@ export class Order {
     Object.freeze(this);
   }
 
-  /** The order that a request's UUIDv7 or ULID names. Its deadline is 240 s after the time in that id. */
+  /**
+   * The order that a request's UUIDv7 or ULID names. Its deadline is 240 s after the time in that id.
+   * The payload may have the id only as `name` does: a UUID in lower case, a ULID in upper case.
+   */
   static fromId({ id, ...rest }: Omit<OrderFields, "name" | "deadlineMs"> & { id: string }): Order {
     const isUuid = isText(id, UUID_V7);
     check(isUuid || isText(id, ULID), "id must be a UUIDv7 or a ULID, which holds a time");
@@ -83,7 +89,13 @@ export class Order {
     const timeMs = isUuid
       ? parseInt(name.slice(0, 8) + name.slice(9, 13), 16)
       : [...name.slice(0, 10)].reduce((sum, digit) => sum * 32 + ULID_DIGITS.indexOf(digit), 0);
-    return new Order({ ...rest, name, deadlineMs: timeMs + ID_LIFETIME_MS });
+    const order = new Order({ ...rest, name, deadlineMs: timeMs + ID_LIFETIME_MS });
+    const text = new TextDecoder().decode(order.payload);
+    for (const usual of [name, name.replaceAll("-", "")]) {
+      const found = text.match(new RegExp(usual, "gi")) ?? [];
+      check(!found.some((it) => it !== usual), RESPELT_ID);
+    }
+    return order;
   }
 
   /**

@@ -99,3 +99,17 @@ test("signing refuses a value of the wrong type", async () => {
   }
   assert.throws(() => new Sender("7".repeat(32)), TypeError);
 });
+
+test("a payload may have the id only as the order's name spells it", () => {
+  for (const { id, name } of vectors.ids) {
+    const from = (payload) => Order.fromId({ network, sender, id, payload });
+    const swapped = name.includes("-") ? name.toUpperCase() : name.toLowerCase();
+    for (const payload of [`pay 5 for ${name}`, name.replaceAll("-", "")]) {
+      assert.equal(Buffer.from(from(payload).payload).toString(), payload);
+    }
+    const binary = Buffer.from(`\xff${name} ${swapped}.`, "latin1");
+    for (const payload of [swapped, swapped.replaceAll("-", ""), binary]) {
+      assert.throws(() => from(payload), /another case/);
+    }
+  }
+});

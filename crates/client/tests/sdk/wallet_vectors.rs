@@ -76,3 +76,19 @@ fn an_id_gives_the_name_and_the_deadline() {
         assert!(from(id).is_err(), "{id}");
     }
 }
+
+#[test]
+fn a_payload_may_have_the_id_only_as_the_orders_name_spells_it() {
+    let Order { network, sender, .. } = order(&"k".into(), &0.into(), Vec::new());
+    for it in vectors()["ids"].as_array().unwrap() {
+        let (id, name) = (it["id"].as_str().unwrap(), it["name"].as_str().unwrap());
+        let from = |payload: String| Order::from_id(network, sender, id, payload);
+        let swapped = if name.contains('-') { name.to_uppercase() } else { name.to_lowercase() };
+        let payload = format!("pay 5 for {name}");
+        assert_eq!(from(payload.clone()).unwrap().payload, payload);
+        assert!(from(name.replace('-', "")).is_ok());
+        for other in [swapped.replace('-', ""), format!("{name} {swapped}."), swapped] {
+            assert!(from(other).unwrap_err().to_string().contains("another case"));
+        }
+    }
+}

@@ -20,6 +20,10 @@ _UUID_V7 = re.compile(r"[0-9a-f]{8}-[0-9a-f]{4}-7[0-9a-f]{3}-[89ab][0-9a-f]{3}-[
 _ULID_DIGITS = "0123456789ABCDEFGHJKMNPQRSTVWXYZ"
 # From an id's time to its order's deadline. It leaves a minute of the usual limit for a fast clock.
 _ID_LIFETIME_MS = 240_000
+_RESPELT_ID = (
+    "an order's payload has its id in another case than its name, so a retry could pay again. Use "
+    "the name, unless this payload may have been paid: see docs/integrate/paying.md"
+)
 
 
 class _Schedule(TypedDict, total=False):
@@ -72,7 +76,10 @@ class Order:
         payload: bytes,
         **schedule: Unpack[_Schedule],
     ) -> Self:
-        """The order that a request's UUIDv7 or ULID names. Its deadline is 240 s after the id."""
+        """The order that a request's UUIDv7 or ULID names. Its deadline is 240 s after the id.
+
+        The payload may have the id only as `name` does: a UUID in lower case, a ULID in upper case.
+        """
         text = str(id) if isinstance(id, str | UUID) and str(id).isascii() else ""
         if _UUID_V7.fullmatch(name := text.lower()):
             time_ms = int(name[:8] + name[9:13], 16)
@@ -80,7 +87,11 @@ class Order:
             time_ms = sum(_ULID_DIGITS.index(it) << 5 * n for n, it in enumerate(name[9::-1]))
         else:
             raise ValueError("an order's id must be a UUIDv7 or a ULID, which holds a time")
-        return cls(network, sender, name, time_ms + _ID_LIFETIME_MS, payload, **schedule)
+        order = cls(network, sender, name, time_ms + _ID_LIFETIME_MS, payload, **schedule)
+        for usual in name.encode(), name.replace("-", "").encode():
+            if any(it != usual for it in re.findall(usual, order.payload, re.IGNORECASE)):
+                raise ValueError(_RESPELT_ID)
+        return order
 
     @property
     def encoded(self) -> bytes:
