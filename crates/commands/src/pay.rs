@@ -7,7 +7,7 @@ use std::{
 use anyhow::{Context, anyhow};
 use futures::{StreamExt, stream};
 use larkspur_client::{Options, Order, Paid, Payment, Token, Wallet, WalletError};
-use larkspur_proof::{Error, codec::Codec};
+use larkspur_proof::{Committees, Error, codec::Codec};
 use rayon::prelude::*;
 use serde_json::json;
 
@@ -22,7 +22,8 @@ const ORDERS_AT_ONCE: usize = 2_000;
 ///
 /// Beside each paid NAME.lkor it writes the proof, as NAME.lkpc, .lksp or .lkfp. The last two do not
 /// hold the transaction, so that is written as NAME.lktx. It exits with 0 if all are paid, 5 if any is
-/// unknown, 7 if all have lapsed, and otherwise 4.
+/// unknown, 1 if a file could not be written, and otherwise 4. It never exits with 7, as a copy of a lapsed
+/// order that has more tries can still be paid.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  larkspur pay --key me.key orders/")]
 pub struct Args {
@@ -85,8 +86,9 @@ pub async fn run(args: Args, output: Output) -> Result {
         ledger_url: args.own_follower,
         ..Options::default()
     };
-    let wallet = Arc::new(Wallet::new(user::connect(&args.committee, options)?, key));
-    let (total, mut lapsed, mut unknown) = (orders.len(), 0, 0);
+    let client = user::connect(&args.committee, options)?;
+    let wallet = Arc::new(Wallet::new(client.clone(), key));
+    let (total, mut lapsed, mut unknown, mut failure) = (orders.len(), 0, 0, None);
     let calls = stream::iter(orders).map(|(order, file)| {
         let wallet = wallet.clone();
         tokio::spawn(async move {
@@ -95,43 +97,58 @@ pub async fn run(args: Args, output: Output) -> Result {
                 (_, true) => wallet.force(&order).await,
                 _ => wallet.pay(&order).await,
             };
-            (payment, order.name, file)
+            (payment, order, file)
         })
     });
     let mut calls = calls.buffer_unordered(ORDERS_AT_ONCE);
-    while let Some((payment, name, file)) = calls.next().await.transpose()? {
-        let payment = payment.map_err(|error| match error {
-            WalletError::Invalid(flaw @ Error::NeedsChain) => user::explain(flaw.into()),
-            error => error.into(),
-        })?;
-        lapsed += usize::from(payment == Payment::Lapsed);
-        unknown += usize::from(matches!(payment, Payment::Unknown { .. }));
-        report(&payment, &name, &file, output)?;
+    // Other orders are being paid, so no failure ends this loop.
+    while let Some((payment, order, file)) = calls.next().await.transpose()? {
+        lapsed += usize::from(matches!(payment, Ok(Payment::Lapsed)));
+        unknown += usize::from(matches!(payment, Ok(Payment::Unknown { .. })));
+        let reported = match payment {
+            Ok(payment) => report(&payment, &order, &file, &client.committees(), output),
+            Err(WalletError::Invalid(flaw @ Error::NeedsChain)) => Err(user::explain(flaw.into())),
+            Err(error) => Err(error.into()),
+        };
+        failure = failure.or(reported.err().map(|it| it.context(file.display().to_string())));
     }
-    let (exit, advice) = match (unknown, lapsed) {
-        (0, 0) => return Ok(()),
-        (0, _) if lapsed == total => (Exit::Dead, "no attempt of theirs can ever settle"),
-        (0, _) => (Exit::Refused, "the others are paid: see each order's line"),
-        _ => (Exit::Unknown, "run this again with the same files, and make no new order"),
-    };
     let error = anyhow!("of {total} orders, {unknown} are unknown and {lapsed} have lapsed");
-    Err(Failure::new(exit, error).advise(advice))
+    match failure {
+        _ if unknown > 0 => Err(Failure::new(Exit::Unknown, error)
+            .advise("run this again with the same files, and make no new order")),
+        Some(failure) => Err(failure),
+        None if lapsed > 0 => Err(Failure::new(Exit::Refused, error).advise(
+            "a copy with more tries may be paid, so make no other order. To pay a lapsed one, save it \
+             again with the same fields and more --tries",
+        )),
+        None => Ok(()),
+    }
 }
 
-fn report(payment: &Payment, name: &str, file: &Path, output: Output) -> Result {
-    let mut json = json!({ "order": file.to_string_lossy(), "name": name });
+/// Prints the order's line, even if its proof cannot be saved.
+fn report(
+    payment: &Payment,
+    order: &Order,
+    file: &Path,
+    known: &Committees,
+    output: Output,
+) -> Result {
+    let Order { name, tries, deadline_ms, .. } = order;
+    let (mut json, mut saved) = (json!({ "order": file.to_string_lossy(), "name": name }), Ok(()));
     let (outcome, text) = match payment {
         Payment::Paid(paid) => {
-            let proof = save(paid, file).with_context(|| format!("{name:?} is paid")).advise(
-                "run this again once that file can be written. If it is of an attempt that a \
-                 restart has dropped, move it aside",
-            )?;
-            (json["id"], json["file"]) =
-                (json!(paid.transaction.id()), json!(proof.to_string_lossy()));
-            json["position"] = paid.position.to_string().into();
-            ("paid", format!(" at {}", paid.position))
+            saved = save(paid, file, known).map(|it| json["file"] = it.to_string_lossy().into());
+            let flaw = saved.as_ref().err().map(|it| format!("{it:#}"));
+            flaw.iter().for_each(|it| json["not_saved"] = it.as_str().into());
+            (json["id"], json["position"]) =
+                (json!(paid.transaction.id()), paid.position.to_string().into());
+            let flaw = flaw.map(|it| format!(" ({it})")).unwrap_or_default();
+            ("paid", format!(" at {}{flaw}", paid.position))
         }
-        Payment::Lapsed => ("lapsed", String::new()),
+        Payment::Lapsed => {
+            (json["tries"], json["deadline_ms"]) = (json!(tries), json!(deadline_ms));
+            ("lapsed", format!(" for --tries {tries} from --deadline-ms {deadline_ms}"))
+        }
         Payment::Unknown { last_refusal, retry_at_ms } => {
             json["refusal"] = json!(last_refusal.as_ref().map(ToString::to_string));
             json["retry_at_ms"] = json!(retry_at_ms);
@@ -140,15 +157,18 @@ fn report(payment: &Payment, name: &str, file: &Path, output: Output) -> Result 
         }
     };
     json["outcome"] = outcome.into();
-    output.print(&json, format_args!("{outcome:8}{name:?}{text}"))
+    (output.print(&json, format_args!("{outcome:8}{name:?}{text}")))
+        .advise("orders may have been paid: run this again with the same files")?;
+    saved.with_context(|| format!("{name:?} is paid")).advise(
+        "run this again once that file can be written. If it is of an attempt that a restart has \
+         dropped, move it aside",
+    )
 }
 
 /// Writes the proof beside the order. It does not sync, as the order gives the proof again.
-fn save(paid: &Paid, order: &Path) -> anyhow::Result<PathBuf> {
-    let extension = String::from_utf8_lossy(&paid.proof[..4]).to_lowercase();
-    if extension != "lkpc" {
-        user::write_transaction(order, &paid.transaction)?;
+fn save(paid: &Paid, order: &Path, known: &Committees) -> anyhow::Result<PathBuf> {
+    if !paid.proof.starts_with(b"LKPC") {
+        user::write_transaction(order, &paid.transaction, known)?;
     }
-    let path = order.with_extension(extension);
-    user::write_unless_taken(&path, &paid.proof, &paid.transaction.id().0).map(|()| path)
+    user::write_proof(order, &paid.proof, known)
 }

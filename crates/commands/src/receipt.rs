@@ -16,7 +16,7 @@ use tokio::time::timeout;
 use crate::{
     common::{Advise, Exit, Failure, Output, Result, TrustArgs, once_caught_up},
     settle,
-    user::{self, Document, OutArgs, Promise, Settlement},
+    user::{self, Document, Old, OutArgs, Promise, Settlement},
 };
 
 /// For finding the round that settled it. After that, the receipt names the proof's own.
@@ -231,9 +231,20 @@ impl Writer<'_> {
         let round = round.clone().unwrap_or_else(|| proof.round.clone());
         let settlement = Settlement { transaction, proof, round };
         settlement.verify(file, self.client, None).await?;
-        let (text, id) = (settlement.receipt().to_text()?, settlement.proof.id.to_string());
-        let path = file.with_extension("receipt.json");
-        Ok(user::write_unless_taken(&path, text.as_bytes(), id.as_bytes())?)
+        let (text, path) = (settlement.receipt().to_text()?, file.with_extension("receipt.json"));
+        let old = match self.verified(&path).await {
+            Some(old) if old.proof.id == settlement.proof.id => Old::AsGood,
+            Some(_) => Old::Foreign,
+            None => Old::Unusable,
+        };
+        Ok(user::write_again(&path, text.as_bytes(), |_| old)?)
+    }
+
+    /// What the receipt at `path` rests on, if there is one that verifies.
+    async fn verified(&self, path: &Path) -> Option<Settlement> {
+        let Document::Receipt(receipt) = Document::read(path).ok()? else { return None };
+        let settlement = receipt.decode(path).ok()?;
+        settlement.verify(path, self.client, None).await.ok().map(|()| settlement)
     }
 }
 

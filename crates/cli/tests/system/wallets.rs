@@ -1,6 +1,7 @@
 //! The Rust SDK's wallet. The log says how often each order was paid.
 
 mod commands;
+mod saving;
 
 use std::{env, fs, time::Duration};
 
@@ -21,7 +22,7 @@ use tempfile::TempDir;
 
 use crate::{
     ethereum::on_ethereum,
-    stage::{Stage, committee_of, within},
+    stage::{BINARY, Stage, committee_of, within},
 };
 
 mod guide {
@@ -169,6 +170,28 @@ async fn the_guides_first_program_pays_once_however_often_it_runs() {
     }
     env::set_current_dir(env!("CARGO_MANIFEST_DIR")).unwrap();
     assert_eq!(customer.in_log().await.len(), 1);
+}
+
+/// The driver runs this same test as its paying program, with `AS_GUIDE` set.
+#[test]
+fn the_guides_first_program_pays_once_through_a_kill_and_a_power_cut() {
+    const AS_GUIDE: &str = "LARKSPUR_TEST_AS_GUIDE";
+    const DRIVER: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tools/guides/crashes.py");
+    if env::var_os(AS_GUIDE).is_some() {
+        return guide::run();
+    }
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let (stage, dir) = (Stage::start(committee_of(4)).await, TempDir::new().unwrap());
+        fs::create_dir(dir.path().join("larkspur-dev")).unwrap();
+        let file = serde_json::to_vec(stage.cluster.committee().file()).unwrap();
+        fs::write(dir.path().join("larkspur-dev/committee.json"), file).unwrap();
+        let mut driver = tokio::process::Command::new(DRIVER);
+        driver.arg(BINARY).arg(dir.path()).arg(env::current_exe().unwrap()).env(AS_GUIDE, "1");
+        driver
+            .args(["--nocapture", "the_guides_first_program_pays_once_through"])
+            .kill_on_drop(true);
+        assert!(within("the driver ends", driver.status()).await.unwrap().success());
+    });
 }
 
 #[tokio::test]

@@ -20,9 +20,13 @@ use crate::{
 /// All are signed before any is sent, so they must be confirmed within one lifetime.
 const MAX_LINES: usize = 100_000;
 /// In the directory, it has every signed transaction.
-const SAVED: &str = "transactions";
+pub const SAVED: &str = "transactions";
+/// The extensions of what this command, `settle` and `receipt` write for a line.
+const LINE_FILES: [&str; 5] = ["lkpc", "lktx", "lksp", "lkfp", "receipt.json"];
+const SENT: &str =
+    "the lines were sent: run this again with the same --dir, as a new one would send them anew";
 /// The lines' 64 MiB, and their envelopes.
-const MAX_SAVED_MIB: u64 = 80;
+pub const MAX_SAVED_MIB: u64 = 80;
 
 #[derive(clap::Args)]
 #[group(id = "many")]
@@ -55,21 +59,23 @@ pub async fn submit(
         return Err(anyhow!("{} has {} payloads", file.display(), payloads.len()))
             .advise(format!("give 1 to {MAX_LINES} at a time"));
     }
+    mention_extras(&numbers, &payloads, output);
+    refuse_leftovers(dir, &numbers)?;
     let transactions = saved(dir, signing.sign_all(client, &payloads, via).await?, signing)?;
-    let outcomes = outcomes(client, &transactions, route).await;
+    let (outcomes, known) = (outcomes(client, &transactions, route).await, client.committees());
     let keep = |((transaction, outcome), line): ((&Transaction, &Outcome), &usize)| {
-        let path = dir.join(format!("{line}.lkpc"));
+        let path = dir.join(line.to_string());
         match outcome {
             Outcome::Confirmed(proof) => {
                 let whole =
                     Preconfirmation { transaction: Some(transaction.clone()), ..proof.clone() };
-                user::write_unless_taken(&path, &whole.to_bytes(), &proof.id.0).map(|()| path)
+                user::write_proof(&path, &whole.to_bytes(), &known)
             }
-            _ => user::write_transaction(&path, transaction),
+            _ => user::write_transaction(&path, transaction, &known),
         }
     };
-    let files = transactions.par_iter().zip(&outcomes).zip(&numbers).map(keep);
-    let (files, mut open) = (files.collect::<anyhow::Result<Vec<_>>>()?, 0);
+    let files: Vec<_> = transactions.par_iter().zip(&outcomes).zip(&numbers).map(keep).collect();
+    let (mut open, mut unsaved) = (0, None);
     for (((transaction, outcome), line), file) in
         transactions.iter().zip(outcomes).zip(numbers).zip(files)
     {
@@ -79,16 +85,51 @@ pub async fn submit(
             Outcome::Unknown { .. } => ("unknown", "why", "no confirmation came in time".into()),
         };
         open += usize::from(name != "confirmed");
-        let (id, file) = (transaction.id(), file.to_string_lossy());
-        let json = json!({ "line": line, "outcome": name, field: detail, "id": id, "file": file });
-        output.print(&json, format_args!("line {line}: {name}: {detail}"))?;
+        let mut json =
+            json!({ "line": line, "outcome": name, field: detail, "id": transaction.id() });
+        let mut text = format!("line {line}: {name}: {detail}");
+        match file {
+            Ok(file) => json["file"] = file.to_string_lossy().into(),
+            Err(error) => {
+                json["not_saved"] = format!("{error:#}").into();
+                text += &format!(" ({error:#})");
+                unsaved.get_or_insert(error);
+            }
+        }
+        output.print(&json, text).advise(SENT)?;
     }
     if open == 0 {
-        return Ok(());
+        return unsaved.map_or(Ok(()), Err).context("every line is confirmed").advise(SENT);
     }
     Err(Failure::new(Exit::Unknown, anyhow!("not confirmed: {open} of {}", transactions.len())).advise(
         "run this again with the same --dir. Sign line N anew only once `larkspur fate N.lktx --wait` says dead",
     ))
+}
+
+/// Spreadsheets and databases add these when they export a column.
+fn mention_extras(numbers: &[usize], payloads: &[String], output: Output) {
+    let is_wrapped = |it: &String| it.trim() != it || (it.starts_with('"') && it.ends_with('"'));
+    if let Some(first) = payloads.iter().position(is_wrapped) {
+        let line = numbers[first];
+        output.progress(format_args!(
+            "line {line} has quotes or spaces around it, which are signed too"
+        ));
+    }
+}
+
+/// Without the saved transactions, a line's file may be all that shows that the line was sent.
+fn refuse_leftovers(dir: &Path, numbers: &[usize]) -> Result {
+    // A run saves the transactions first, so one that is under way is not mistaken for leftovers.
+    let is_new = || !dir.join(SAVED).exists();
+    let files_of = |line| LINE_FILES.map(|extension| dir.join(format!("{line}.{extension}")));
+    let find = || numbers.iter().flat_map(files_of).find(|it| it.symlink_metadata().is_ok());
+    let Some(file) = (dir.is_dir() && is_new()).then(find).flatten().filter(|_| is_new()) else {
+        return Ok(());
+    };
+    Err(anyhow!("{} exists, but {} does not", file.display(), dir.join(SAVED).display())).advise(
+        "nothing was sent. If these lines were submitted before, restore that file, as anything else would \
+         submit them again. If they are new, give a new --dir",
+    )
 }
 
 /// The transactions that the directory has for these lines. If it has none yet, those become `new`.
@@ -110,7 +151,7 @@ fn saved(dir: &Path, new: Vec<Transaction>, signing: &TransactionArgs) -> Result
     (Vec::<Transaction>::from_bytes(bytes).ok())
         .filter(|old| old.len() == new.len() && old.iter().zip(&new).all(is_same))
         .with_context(|| format!("{} is damaged, or is of other lines or another key", path.display()))
-        .advise("nothing was sent. A new --dir would submit every line anew, also those that were confirmed")
+        .advise("nothing was sent. Keep that file. Give a new --dir only for lines that were never submitted, as it submits every line anew")
 }
 
 async fn outcomes(client: &Client, transactions: &[Transaction], route: Route) -> Vec<Outcome> {

@@ -170,33 +170,6 @@ pub fn read_lines(path: &Path) -> Result<Vec<(usize, String)>> {
     Ok(lines.map(|(number, line)| (number, line.into())).collect())
 }
 
-/// Writes a file that can be made again, and so is not synced. One that is there stays, if it has
-/// `mark` in it and so is about the same transaction.
-pub fn write_unless_taken(path: &Path, bytes: &[u8], mark: &[u8]) -> anyhow::Result<()> {
-    let how = Writing { syncs: false, ..Writing::NEW };
-    let written = match small_file::write(path, bytes, how) {
-        Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {
-            match small_file::read(path) {
-                Ok(old) if old.windows(mark.len()).any(|it| it == mark) => Ok(()),
-                // What a power loss leaves of a file that was not synced.
-                Ok(old) if old.iter().all(|byte| *byte == 0) => {
-                    small_file::write(path, bytes, Writing { may_replace: true, ..how })
-                }
-                _ => Err(io::Error::other("it exists, and is another transaction's")),
-            }
-        }
-        written => written,
-    };
-    written.with_context(|| format!("cannot write {}", path.display()))
-}
-
-/// The same for a transaction, as a `.lktx` file beside `sibling`.
-pub fn write_transaction(sibling: &Path, transaction: &Transaction) -> anyhow::Result<PathBuf> {
-    let (path, bytes) = (sibling.with_extension("lktx"), transaction.bytes());
-    let unsigned = &bytes[..bytes.len() - transaction.signature().0.len()];
-    write_unless_taken(&path, bytes, unsigned).map(|()| path)
-}
-
 /// The signed transaction in its own file, or in a pre-confirmation that is of that transaction.
 pub fn transaction_in(bytes: &[u8]) -> Option<Transaction> {
     let held = Preconfirmation::from_bytes(bytes.to_vec()).ok();

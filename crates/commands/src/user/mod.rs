@@ -9,6 +9,7 @@ mod payload;
 mod promise;
 mod proofs;
 mod receipt;
+mod rewriting;
 mod signing;
 
 use anyhow::{Context, anyhow};
@@ -20,9 +21,7 @@ pub(crate) use self::{
     accusation::Accusation,
     document::{Document, read_unwrapped},
     fate::{Held, dead},
-    files::{
-        kind_of, list, read_lines, sync, transaction_in, write_transaction, write_unless_taken,
-    },
+    files::{kind_of, list, read_lines, sync, transaction_in},
     payload::PayloadArgs,
     promise::Promise,
     proofs::{
@@ -30,6 +29,7 @@ pub(crate) use self::{
         read_closing_proofs, read_proof, verify_proof, wait_for_epoch_of,
     },
     receipt::{Receipt, Settlement},
+    rewriting::{Old, write_again, write_proof, write_transaction},
     signing::{TransactionArgs, load_key, predecessor, require_network},
 };
 pub use self::{
@@ -86,6 +86,13 @@ pub fn explain(error: Error) -> Failure {
 /// The same for a search of a follower's index.
 pub fn explain_search(error: Error) -> Failure {
     let advice = match error.code() {
+        Some(Code::CatchingUp) => {
+            return Failure::new(Exit::Unknown, error)
+                .advise("run this again later, or give --source a follower that has caught up");
+        }
+        _ if matches!(error, Error::FalseProof(_)) => {
+            "check that --source is a follower of this network"
+        }
         Some(Code::UnknownPath) => "give --source the URL of a follower, as members have no index",
         Some(Code::Pruned) => "give a later --since, or a follower that keeps more of the log",
         Some(Code::Unreachable) => "check that a follower runs at --source, and run this again",
@@ -117,12 +124,12 @@ fn keep(contradiction: &Contradiction) -> anyhow::Result<String> {
             "`larkspur status --wait` on the pre-confirmation names the Byzantine members".into()
         }
         Contradiction::Refuted { .. } => format!(
-            "`larkspur verify {}` names the Byzantine members. If the committee has been \
+            "`larkspur verify --kind evidence {}` names the Byzantine members. If the committee has been \
              restarted, they may only have lost this confirmation: see docs/operate/restart.md",
             names[0]
         ),
         Contradiction::RivalClosings { .. } => {
-            format!("`larkspur verify {}` names the Byzantine members", names[0])
+            format!("`larkspur verify --kind evidence {}` names the Byzantine members", names[0])
         }
         _ => format!("`larkspur evidence {}` looks for evidence", names[0]),
     };

@@ -26,13 +26,13 @@ fn run(dir: &Path, node: Option<&str>, arguments: &str) -> (i32, Vec<Value>, Str
 }
 
 /// A directory with a running network's committee file, and the key `me.key`.
-struct Desk {
-    customer: Customer,
-    dir: TempDir,
+pub(super) struct Desk {
+    pub customer: Customer,
+    pub dir: TempDir,
 }
 
 impl Desk {
-    async fn new() -> Self {
+    pub async fn new() -> Self {
         let desk = Self { customer: Customer::new().await, dir: TempDir::new().unwrap() };
         let committee = desk.customer.stage.cluster.committee().file();
         desk.write("committee.json", serde_json::to_vec(committee).unwrap());
@@ -42,14 +42,14 @@ impl Desk {
         desk
     }
 
-    fn write(&self, name: &str, bytes: impl AsRef<[u8]>) {
+    pub fn write(&self, name: &str, bytes: impl AsRef<[u8]>) {
         let path = self.dir.path().join(name);
         fs::create_dir_all(path.parent().unwrap()).unwrap();
         fs::write(path, bytes).unwrap();
     }
 
     /// `OWN` stands for the flag that names the follower.
-    async fn run(&self, arguments: &str) -> (i32, Vec<Value>, String) {
+    pub async fn run(&self, arguments: &str) -> (i32, Vec<Value>, String) {
         let cluster = &self.customer.stage.cluster;
         let own = format!("--own-follower={}", cluster.committee().file().ledger.url);
         let (dir, arguments) = (self.dir.path().to_owned(), arguments.replace("OWN", &own));
@@ -58,14 +58,14 @@ impl Desk {
         within("the command ends", running).await.unwrap()
     }
 
-    async fn must(&self, arguments: &str) -> Vec<Value> {
+    pub async fn must(&self, arguments: &str) -> Vec<Value> {
         let (code, lines, said) = self.run(arguments).await;
         assert_eq!(code, 0, "{arguments}: {lines:?} {said}");
         lines
     }
 }
 
-fn column(lines: &[Value], field: &str) -> Vec<String> {
+pub(super) fn column(lines: &[Value], field: &str) -> Vec<String> {
     let mut all =
         Vec::from_iter(lines.iter().map(|it| it[field].as_str().unwrap_or("").to_owned()));
     all.sort();
@@ -97,7 +97,9 @@ async fn saved_orders_are_paid_once_and_never_replaced() {
     assert_eq!(column(&desk.must("pay orders --key me.key").await, "id"), column(&paid, "id"));
 
     desk.must(&order(3, soon_ms - 201_000, "late.lkor")).await;
-    assert_eq!(desk.run("pay late.lkor --key me.key --timeout 120 OWN").await.0, 7);
+    // Code 7 would allow another payment, and a copy with more tries can still be paid.
+    let (code, lines, _) = desk.run("pay late.lkor --key me.key --timeout 120 OWN").await;
+    assert_eq!((code, &lines[0]["outcome"], &lines[0]["tries"]), (4, &"lapsed".into(), &1.into()));
     assert_eq!(desk.run("pay late.lkor orders --key me.key OWN").await.0, 4);
     desk.must("sender-key other.key").await;
     for wrong in ["orders --key other.key", "orders committee.json --key me.key"] {
@@ -272,8 +274,67 @@ fn export_knows_a_directory_that_is_where_it_was_made() {
     assert!(
         Command::new("sh").args(["-c", script]).current_dir(wallet).status().unwrap().success()
     );
-    let (code, lines, said) = run(dir.path(), None, "wallet export 4e01fe61-python");
+    fs::write(dir.path().join("keys"), "never used").unwrap();
+    let export = || run(dir.path(), None, "wallet export 4e01fe61-python --keys keys");
+    let read = |name| fs::read(dir.path().join("4e01fe61-python").join(name)).unwrap();
+    let (notes, tally) = (dir.path().join("larkspur/wallets"), read("tally"));
+    let note = notes.join(str::from_utf8(&read("identity")[..32]).unwrap());
+    fs::create_dir_all(notes).unwrap();
+    // With no note, or only that of its making, it may be on a volume that was rolled back.
+    for next in [&tally[..1], &tally] {
+        let (code, lines, said) = export();
+        assert!(code == 5 && said.contains(note.to_str().unwrap()), "{said}");
+        assert!(as_told(&lines).contains(&"never used\tunknown".into()));
+        fs::write(&note, next).unwrap();
+    }
+    let (code, lines, said) = export();
     assert!(code == 0 && as_told(&lines).contains(&"cancelled\tcancelled".into()), "{said}");
+    assert!(as_told(&lines).contains(&"never used\tunpaid".into()));
+}
+
+#[test]
+fn export_calls_no_line_unpaid_that_may_stand_for_a_paid_key() {
+    let dir = released_wallets();
+    // The copy has the files of "order 1", and its search has found "after the copy".
+    let forms = |key: &str| {
+        let forms = [
+            "\"K\"",
+            "'K'",
+            " K",
+            "K     ",
+            "K;",
+            "K,",
+            "K\u{a0}",
+            "\u{200b}K",
+            "17,K,5.00",
+            "17\tK",
+            "17;\"K\";5",
+            "17   K   5",
+            "17 | K",
+        ];
+        forms.map(|it| it.replace('K', key))
+    };
+    let others = [
+        "ORDER 1",
+        "order 001",
+        "order-1",
+        "AFTER THE COPY",
+        "Bestellung \u{fffd}/2",
+        "\"new\"",
+        "1.23457E+11",
+        &"x".repeat(101),
+    ];
+    let garbled =
+        [&forms("order 1")[..], &forms("after the copy"), &others.map(String::from)].concat();
+    let new =
+        ["order 10", "order 2", "invoice 17, Bo", "O'Neil 1", "Bestellung Ö/2", "注文 1", "बिल्कुल"];
+    fs::write(dir.path().join("keys"), format!("{}\n{}", garbled.join("\n"), new.join("\n")))
+        .unwrap();
+    let (_, lines, _) =
+        run(dir.path(), None, "wallet export 4e01fe61-python-copy --newest --keys keys");
+    let outcome = |key: &str| &lines.iter().find(|it| it["key"] == key).unwrap()["outcome"];
+    garbled.iter().for_each(|line| assert_eq!(outcome(line), "unknown", "{line:?}"));
+    new.iter().for_each(|key| assert_eq!(outcome(key), "unpaid", "{key:?}"));
 }
 
 #[test]

@@ -1,6 +1,6 @@
 use larkspur_client::proof::{Committee, SecretKey, codec::Codec};
 use larkspur_client::{Client, Key, Options, Order, Payment, Wallet};
-use std::{error::Error, fs, io::Write, sync::Arc, time::UNIX_EPOCH};
+use std::{error::Error, fs, process, sync::Arc, time::UNIX_EPOCH};
 
 #[tokio::main]
 async fn main() -> Result<(), Box<dyn Error>> {
@@ -8,11 +8,11 @@ async fn main() -> Result<(), Box<dyn Error>> {
     let key = SecretKey::from_seed(&[7; 32]); // Use 32 secret random bytes.
 
     // When the debt arises, save its order. One that is there already stays. The file stands for your database.
-    if let Ok(mut file) = fs::File::create_new("order-17.lkor") {
-        let deadline_ms = UNIX_EPOCH.elapsed()?.as_millis() as u64 + 120_000;
-        let new = Order::new(committee.network(), key.public(), "order 17", deadline_ms, "pay 5, order 17");
-        file.write_all(&Order { tries: 24, ..new }.to_bytes())?;
-    }
+    let now = UNIX_EPOCH.elapsed()?;
+    let new = Order::new(committee.network(), key.public(), "order 17", now.as_millis() as u64 + 120_000, "pay 5, order 17");
+    let draft = format!("{}-{}.tmp", process::id(), now.as_nanos()); // The order gets its name only once it is whole.
+    fs::write(&draft, Order { tries: 24, ..new }.to_bytes()).and_then(|()| fs::File::open(&draft)?.sync_all())?;
+    _ = (fs::hard_link(&draft, "order-17.lkor"), fs::remove_file(&draft));
 
     // A server pays only what it has read back and synced. However many run, and wherever they crash, it is paid once.
     let server = async || -> Result<(), Box<dyn Error>> {
