@@ -17,6 +17,10 @@ class Outbox:
         # The lock has a file of its own, as the outbox's is removed and made anew.
         lock = os.open(f"{path}.lock", os.O_RDWR | os.O_CREAT, 0o666)
         fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        if path.exists():
+            # A last line with no end was being written at the crash, so it was never sent.
+            os.truncate(path, path.read_bytes().rfind(b"\n") + 1)
+            self._sync_directory()
 
     def add(self, transactions: Sequence[Transaction]) -> None:
         """Returns once they would survive a power loss. Send them only then."""
@@ -39,9 +43,7 @@ class Outbox:
 
     def read(self) -> list[Transaction]:
         text = self.path.read_text() if self.path.exists() else ""
-        # A last line with no end was being written at the crash, so it was never sent.
-        *lines, _ = text.split("\n")
-        return [Transaction.decode(bytes.fromhex(line)) for line in lines]
+        return [Transaction.decode(bytes.fromhex(line)) for line in text.splitlines()]
 
     def clear(self) -> None:
         self.path.unlink(missing_ok=True)

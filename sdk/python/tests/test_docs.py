@@ -14,7 +14,7 @@ from contextlib import aclosing
 import pytest
 from conftest import COMMITTEES, ROOT, needs_stand_in, vector
 
-from larkspur import Client, Transaction
+from larkspur import Client, SenderKey, Transaction
 
 
 def blocks(path):
@@ -71,6 +71,18 @@ def test_the_market_maker(dev):
     assert "600 of them seen in the feed at the confirmed position" in output
     assert "the feed has them in order" in output
     assert "the book has Quote(number=599," in output
+
+
+def test_the_outbox_takes_more_quotes_after_a_write_was_cut_anywhere(tmp_path):
+    open_outbox = runpy.run_path(ROOT / "examples/market-maker/outbox.py")["Outbox"]
+    quotes = [SenderKey.generate().sign(COMMITTEES["of_4"], b"quote") for _ in range(3)]
+    whole, torn = (it.encoded.hex() for it in quotes[:2])
+    for length in 0, 1, 2, len(torn):
+        path = tmp_path / f"{length}.outbox"
+        path.write_text(f"{whole}\n{torn[:length]}")
+        outbox = open_outbox(path)
+        outbox.add(quotes[2:])
+        assert outbox.read() == [quotes[0], quotes[2]]
 
 
 def test_the_newest_quote_stands_in_whatever_order_the_log_has_them():
