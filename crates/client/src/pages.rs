@@ -9,12 +9,13 @@ use larkspur_api::{
     v1::{self, follower_client::FollowerClient},
 };
 use larkspur_proof::{
-    Certificate, CertificateKind, Committees, Header, Height, PublicKey, codec::Codec,
+    Certificate, CertificateKind, CertifiedHeader, Committees, Header, Height, PublicKey,
+    codec::Codec,
 };
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
-    Client, Error, Excerpt, Senders,
+    Client, Error, Excerpt, IN_SYNC_WITHIN, Senders,
     certificates::{joined, off_thread},
     error::answer,
     network::now_ms,
@@ -48,8 +49,8 @@ impl Query {
     }
 }
 
-/// Part of the answer to a [`Query`]. Its entries have been verified. That it lacks none, and all its
-/// other fields, are only the follower's word.
+/// Part of the answer to a [`Query`]. Its entries have been verified, and so has that the follower has this
+/// network's log up to the end of the last page. That it lacks no entry is only the follower's word.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Page {
     /// One for each batch that has such entries, by rising height. It may be empty, even if more follow.
@@ -58,7 +59,7 @@ pub struct Page {
     pub next_height: Height,
     /// The search has covered all log times before this.
     pub searched_until_ms: u64,
-    /// Whether it has reached `until_ms`, or else the end of the follower's log.
+    /// Whether it has reached `until_ms`, or the time of the request if that is earlier.
     pub is_last: bool,
 }
 
@@ -67,6 +68,7 @@ pub struct Pages {
     client: Client,
     /// `None` after the last page.
     rest: Option<Query>,
+    began_ms: u64,
     /// The index of the follower that is being asked.
     source: usize,
     /// How many pages have come since the last that had an entry.
@@ -77,9 +79,11 @@ pub struct Pages {
 impl Client {
     /// The entries of some senders, from the index of any of the
     /// [`follower_urls`](crate::Options::follower_urls). A follower can leave an entry out unnoticed, so
-    /// never take absence from these pages to mean that a transaction has no position.
+    /// never take absence from these pages to mean that a transaction has no position. If every follower
+    /// is behind the end of the span, the search fails with [`Code::CatchingUp`].
     pub fn find_entries(&self, query: Query) -> Pages {
-        Pages { client: self.clone(), rest: Some(query), source: 0, empty_pages: 0, ahead: None }
+        let (client, began_ms) = (self.clone(), now_ms());
+        Pages { client, rest: Some(query), began_ms, source: 0, empty_pages: 0, ahead: None }
     }
 
     /// The first height whose log time is at least `time_ms`, or else the height after the newest. It is
@@ -123,7 +127,7 @@ impl Pages {
             )
         };
         let fetching = self.ahead.take().unwrap_or_else(|| fetch(query.from));
-        let v1::EntriesPage { excerpts, next_height, searched_until_ms, is_last } =
+        let v1::EntriesPage { excerpts, next_height, searched_until_ms, is_last, certified_header } =
             joined(fetching.await).await?;
         let next_height = Height(next_height);
         let ahead = (!is_last).then(|| fetch(next_height));
@@ -135,6 +139,16 @@ impl Pages {
         {
             return Err(Error::UNRELATED_PROOF);
         }
+        if is_last || !certified_header.is_empty() {
+            self.check_reach(certified_header, searched_until_ms, &channel).await?;
+        }
+        // The margin is for a follower whose clock is slower, and which takes the span to be still open.
+        let has_ended =
+            query.until_ms < self.began_ms.saturating_sub(IN_SYNC_WITHIN.as_millis() as u64);
+        if is_last && has_ended && searched_until_ms < query.until_ms {
+            let why = "the follower's log ends before the span does";
+            return Err(Refusal::new(Code::CatchingUp, why).into());
+        }
         let empty_pages = if excerpts.is_empty() { self.empty_pages + 1 } else { 0 };
         if empty_pages > MAX_EMPTY_PAGES && !is_last {
             let why =
@@ -143,6 +157,32 @@ impl Pages {
         }
         (self.ahead, self.empty_pages) = (ahead, empty_pages);
         Ok(Page { excerpts, next_height, searched_until_ms, is_last })
+    }
+
+    /// A page with no entries proves nothing else about whose log was searched, or how far.
+    async fn check_reach(
+        &self,
+        newest: Bytes,
+        searched_until_ms: u64,
+        source: &Channel,
+    ) -> Result<(), Error> {
+        if newest.is_empty() {
+            let why = "the follower's last page has no certified header: upgrade the follower";
+            return Err(Refusal::new(Code::Internal, why).into());
+        }
+        let (network, newest) = (&self.client.network, CertifiedHeader::from_bytes(newest)?);
+        if newest.header.network == self.client.committee().network() {
+            network.catch_up(newest.header.epoch, source.clone()).await?;
+        }
+        let known = network.certificates.committees();
+        let verify = move || {
+            newest.verify(known.of(&newest.header)?)?;
+            newest.check_clock(now_ms())?;
+            (searched_until_ms <= newest.header.log_time_ms + 1)
+                .then_some(())
+                .ok_or(Error::UNRELATED_PROOF)
+        };
+        off_thread(verify).await
     }
 
     async fn verified(

@@ -1,6 +1,6 @@
 use anyhow::anyhow;
 use base64::{Engine, prelude::BASE64_STANDARD};
-use larkspur_client::{Client, Excerpt, Feed, Options, Query, Senders, Start, Update};
+use larkspur_client::{Client, Code, Excerpt, Feed, Options, Query, Senders, Start, Update};
 use larkspur_proof::{Batch, FinalRound, Header, Height, Position, PublicKey, Transaction};
 use serde_json::json;
 
@@ -104,8 +104,11 @@ pub async fn run(args: Args, output: Output) -> Result {
 
 /// The last batch before `since_ms`, so that its log time shows that the follower has skipped none.
 async fn start_before(client: &Client, since_ms: u64) -> Result<Start> {
-    let first = while_busy(async || client.height_at(since_ms).await).await;
-    Ok(Start::Height(Height(first.map_err(user::explain_search)?.0.saturating_sub(1))))
+    Ok(Start::Height(Height(height_at(client, since_ms).await?.0.saturating_sub(1))))
+}
+
+async fn height_at(client: &Client, time_ms: u64) -> Result<Height> {
+    while_busy(async || client.height_at(time_ms).await).await.map_err(user::explain_search)
 }
 
 /// Prints what lies within the bounds that were given.
@@ -137,20 +140,27 @@ impl Printer {
     async fn print_pages(&mut self, client: &Client, senders: Senders) -> Result<Start> {
         let query =
             Query { since_ms: self.since_ms, until_ms: self.until_ms, ..Query::of(senders) };
-        let (mut pages, mut next) = (client.find_entries(query), Height(1));
-        while self.left > 0
-            && let Some(page) =
-                while_busy(async || pages.next().await).await.map_err(user::explain_search)?
-        {
+        let (mut pages, mut next) = (client.find_entries(query), None);
+        while self.left > 0 {
+            let page = match while_busy(async || pages.next().await).await {
+                Ok(Some(page)) => page,
+                Ok(None) => break,
+                // A feed waits for what the follower lacks, or reads it elsewhere.
+                Err(error) if error.code() == Some(Code::CatchingUp) => break,
+                Err(error) => return Err(user::explain_search(error)),
+            };
             page.excerpts
                 .iter()
                 .try_for_each(|it| self.print_entries(it.header(), it.positions()))?;
             if page.searched_until_ms >= self.until_ms {
                 self.left = 0;
             }
-            next = page.next_height;
+            next = Some(page.next_height);
         }
-        Ok(Start::Height(next))
+        match next {
+            Some(next) => Ok(Start::Height(next)),
+            None => Ok(Start::Height(height_at(client, self.since_ms).await?)),
+        }
     }
 
     fn wants(&mut self, header: &Header) -> bool {

@@ -6,10 +6,11 @@ import os
 import signal
 import subprocess
 import urllib.request
-from contextlib import ExitStack, aclosing, suppress
+from contextlib import ExitStack, aclosing, asynccontextmanager, nullcontext, suppress
 
 import grpc
 import pytest
+from conftest import VECTORS
 
 from larkspur import Client, Invalid, Options, Refusal, SenderKey
 from larkspur.v1.follower_pb2 import EntriesPage, FindEntriesRequest
@@ -106,8 +107,13 @@ async def test_pages_give_a_span_of_time_whichever_follower_is_down(dev, followe
         span = {"since_ms": times[0], "until_ms": times[1], "from_height": start}
         next(iter(followers.values())).kill()
         pages = []
-        while not pages or pages[-1].searched_until_ms < times[1]:
-            pages = [page async for page in client.find_entries(CHOSEN, **span)]
+        while not pages:
+            try:
+                pages = [page async for page in client.find_entries(CHOSEN, **span)]
+            except Refusal as refusal:
+                # The last follower's refusal is raised, and that may be the dead one's.
+                assert refusal.code in ("catching_up", "unreachable")
+        assert pages[-1].searched_until_ms == times[1]
         excerpts = [excerpt for page in pages for excerpt in page.excerpts]
         given = [entry for excerpt in excerpts for entry in excerpt.entries]
         assert given == [(it.position, it.transaction) for it in expected]
@@ -119,21 +125,56 @@ async def test_pages_give_a_span_of_time_whichever_follower_is_down(dev, followe
             await anext(client.find_entries(CHOSEN, **span))
 
 
+@asynccontextmanager
+async def fake_follower(find_entries):
+    methods = {"FindEntries": grpc.unary_unary_rpc_method_handler(find_entries)}
+    handler = grpc.method_handlers_generic_handler("larkspur.v1.Follower", methods)
+    server = grpc.aio.server(handlers=[handler])
+    url = f"http://127.0.0.1:{server.add_insecure_port('127.0.0.1:0')}"
+    await server.start()
+    yield url
+    await server.stop(None)
+
+
 async def test_a_search_ends_though_a_follower_would_send_empty_pages_for_ever(dev, monkeypatch):
     async def creep(request, _context):
         height = FindEntriesRequest.FromString(request).height
         return EntriesPage(next_height=height + 1).SerializeToString()
 
     monkeypatch.setattr("larkspur._pages._MAX_EMPTY_PAGES", 50)
-    methods = {"FindEntries": grpc.unary_unary_rpc_method_handler(creep)}
-    handler = grpc.method_handlers_generic_handler("larkspur.v1.Follower", methods)
-    server = grpc.aio.server(handlers=[handler])
-    url = f"http://127.0.0.1:{server.add_insecure_port('127.0.0.1:0')}"
-    await server.start()
-    async with Client(dev.committee, Options(follower_urls=[url])) as client:
+    async with (
+        fake_follower(creep) as url,
+        Client(dev.committee, Options(follower_urls=[url])) as client,
+    ):
         pages = client.find_entries(CHOSEN)
         for _ in range(50):
             await anext(pages)
         with pytest.raises(Refusal, match="in a row were empty"):
             await anext(pages)
-    await server.stop(None)
+
+
+async def test_a_last_page_needs_a_header_that_shows_that_it_covers_the_span(dev, monkeypatch):
+    async def answer(_request, _context):
+        return page.SerializeToString()
+
+    async with (
+        fake_follower(answer) as url,
+        Client(dev.committee) as direct,
+        Client(dev.committee, Options(follower_urls=[url])) as client,
+    ):
+        ours = (await direct.upgrade((await send(direct, 1))[0])).certified
+        reached_ms = ours.header.log_time_ms + 1
+        foreign = bytes.fromhex(VECTORS["certified_headers"][0]["hex"])
+        monkeypatch.setattr("larkspur._pages._CLOCK_MARGIN_MS", -60_000, raising=False)
+        for header, searched_ms, until_ms, why in [
+            (ours.encoded, reached_ms, reached_ms, None),
+            (ours.encoded, reached_ms, reached_ms + 1, "catching_up"),
+            (ours.encoded, reached_ms + 1, reached_ms + 1, "beyond"),
+            (foreign, 1, 1, "network"),
+            (b"", reached_ms, reached_ms, "upgrade"),
+        ]:
+            page = EntriesPage(
+                next_height=1, searched_until_ms=searched_ms, is_last=True, certified_header=header
+            )
+            with pytest.raises(Refusal, match=why) if why else nullcontext():
+                await anext(client.find_entries(CHOSEN, until_ms=until_ms))

@@ -14,6 +14,8 @@ import { asRefusal, Refusal } from "./refusal.js";
 const TIMEOUT_MS = 60_000;
 /** An empty page proves no progress, so a liar could send them for ever. */
 const MAX_EMPTY_PAGES = 10_000;
+/** A follower whose clock is slower takes a span that has just ended to be still open. */
+const CLOCK_MARGIN_MS = 2_500;
 const NO_LIMIT = 2n ** 64n - 1n;
 
 export interface FindOptions {
@@ -29,7 +31,7 @@ export interface FindOptions {
   signal?: AbortSignal;
 }
 
-/** Its entries are verified. That it lacks none, and the rest, are only the follower's word. */
+/** Its entries are verified. That it lacks none is only the follower's word. */
 export interface Page {
   /** Each batch that has such entries, in order. There may be none, even if more follow. */
   readonly batches: readonly { readonly header: Header; readonly entries: readonly Entry[] }[];
@@ -37,7 +39,7 @@ export interface Page {
   readonly nextHeight: bigint;
   /** The search has covered all log times before this. */
   readonly searchedUntilMs: bigint;
-  /** Whether it has reached `untilMs`, or else the end of the follower's log. */
+  /** Whether it has reached `untilMs`, or the time of the request if that is earlier. */
   readonly isLast: boolean;
 }
 
@@ -66,11 +68,15 @@ export class Pages {
   /** It turns to the next follower when one fails, and throws the last refusal if all do. */
   async *all(): AsyncGenerator<Page, void> {
     const urls = [...this.followerUrls];
+    const hasEnded = this.#untilMs < Date.now() - CLOCK_MARGIN_MS;
     for (let failures = 0, emptyPages = 0; ;) {
       this.epochs.throwIfStopped();
       let page: Page;
       try {
         page = await this.#read(urls[0]!);
+        if (page.isLast && hasEnded && page.searchedUntilMs < this.#untilMs) {
+          throw new Refusal("catching_up", "The follower's log ends before the span does.");
+        }
         if (emptyPages === MAX_EMPTY_PAGES && page.batches.length === 0 && !page.isLast) {
           const why = `${emptyPages} pages in a row were empty: ask for a shorter span.`;
           throw new Refusal("internal", why);
@@ -113,7 +119,16 @@ export class Pages {
         ({ header: it }) => this.#sinceMs <= it.logTimeMs && it.logTimeMs < this.#untilMs,
       );
     ensure(isAsked, "mismatch", "the page is of other heights or times");
-    return { batches, nextHeight, searchedUntilMs: integer(body, "searched_until_ms"), isLast };
+    const searchedUntilMs = integer(body, "searched_until_ms");
+    // A page with no entries proves nothing else about whose log was searched, or how far.
+    if (body.certified_header !== undefined) {
+      const { header } = await verifier.certifiedHeader(binary(body, "certified_header"));
+      const isReached = searchedUntilMs <= header.logTimeMs + 1n;
+      ensure(isReached, "mismatch", "the page goes beyond the follower's log");
+    } else if (isLast) {
+      throw new Refusal("internal", "The last page has no certified header: upgrade the follower.");
+    }
+    return { batches, nextHeight, searchedUntilMs, isLast };
   }
 }
 

@@ -7,6 +7,7 @@ import { Client, Committee, Sender, verifyPreconfirmation } from "@larkspur/sdk"
 
 import { base64, serve } from "./fakes.js";
 import { startNetwork } from "./network.js";
+import { vectors } from "./vectors.js";
 
 const network = await startNetwork();
 const committee = Committee.parse(network.committeeText);
@@ -58,17 +59,22 @@ test("pages give a span of time, and a follower that gives another span is left"
     const search = new Client(committee, { followerUrls });
     for (;;) {
       const pages = [];
-      for await (const page of search.findEntries({ senders, sinceMs, untilMs, fromHeight })) {
-        pages.push(page);
+      try {
+        for await (const page of search.findEntries({ senders, sinceMs, untilMs, fromHeight })) {
+          pages.push(page);
+        }
+      } catch (error) {
+        if (error.code === "catching_up") continue;
+        throw error;
       }
-      if (pages.at(-1).searchedUntilMs < untilMs) continue;
+      assert.equal(pages.at(-1).searchedUntilMs, untilMs);
       assert.equal(pages.at(-1).nextHeight, later[0].certified.header.height);
       return pages.flatMap((page) => page.batches.flatMap(({ entries }) => entries.map(summary)));
     }
   };
   assert.deepEqual(await read([follower]), expected.map(summary));
 
-  const query = `senders=${senders}&height=${fromHeight}`;
+  const query = `senders=${senders}&height=${fromHeight}&until_ms=${untilMs}`;
   const wider = await (await fetch(`${follower}/v1/entries?${query}`)).text();
   const [liar] = (await serve(t, (response) => response.end(wider))).urls;
   assert.deepEqual(await read([liar, follower]), expected.map(summary));
@@ -127,4 +133,30 @@ test("a search ends though a follower would send empty pages for ever", async (t
   const pages = new Client(committee, { followerUrls: urls }).findEntries({ senders });
   for (let taken = 0; taken < 10_000; taken++) await pages.next();
   await assert.rejects(pages.next(), /in a row were empty/);
+});
+
+test("a last page needs a header that shows that it covers the span", async (t) => {
+  const { certified } = await new Client(committee).upgrade((await send(1))[0]);
+  const [ours, reachedMs] = [base64(certified.bytes), Number(certified.header.logTimeMs) + 1];
+  const foreign = base64(Buffer.from(vectors.certified_headers[0].hex, "hex"));
+  for (const [certified_header, searched_until_ms, untilMs, why] of [
+    [ours, reachedMs, reachedMs],
+    [ours, 1_000, 2_000, { code: "catching_up" }],
+    [ours, reachedMs + 1, reachedMs + 1, /beyond/],
+    [foreign, 1, 1, /network/],
+    [undefined, reachedMs, reachedMs, /upgrade/],
+  ]) {
+    const page = {
+      excerpts: [],
+      next_height: 1,
+      searched_until_ms,
+      is_last: true,
+      certified_header,
+    };
+    const { urls } = await serve(t, (response) => response.end(JSON.stringify(page)));
+    const next = new Client(committee, { followerUrls: urls })
+      .findEntries({ senders, untilMs })
+      .next();
+    await (why ? assert.rejects(next, why) : next);
+  }
 });

@@ -146,7 +146,10 @@ async fn search(
         Options { follower_urls: vec![follower.api.url.clone()], ..Options::default() },
     )?;
     let (before, began, mut found, mut count) = (follower.usage()?, Instant::now(), Vec::new(), 0);
-    let mut pages = client.find_entries(Query::of(Senders::new([key(0).public()])?));
+    // The log is old, so the follower would refuse a search up to the present.
+    let newest_ms = follower.api.get("/v1/status").await?["log_time_ms"].as_u64().unwrap_or(0);
+    let whole = Query::of(Senders::new([key(0).public()])?);
+    let mut pages = client.find_entries(Query { until_ms: newest_ms + 1, ..whole });
     while let Some(page) = pages.next().await? {
         found.extend(
             page.excerpts.iter().flat_map(|it| it.positions()).map(|(at, it)| (*it.id(), at)),

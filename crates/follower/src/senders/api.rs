@@ -28,7 +28,7 @@ use larkspur_api::{
 };
 use larkspur_client::{Excerpt, Page, Senders};
 use larkspur_logserver::parts;
-use larkspur_proof::{FinalRound, Height, PublicKey, codec::Codec};
+use larkspur_proof::{CertifiedHeader, FinalRound, Height, PublicKey, codec::Codec};
 use serde::{Deserialize, Serialize};
 use tonic::{Request, Response, Status};
 use utoipa::{IntoParams, ToSchema};
@@ -83,13 +83,13 @@ impl Follower for Service {
         let senders = senders_in(senders.into_iter().map(PublicKey::from_bytes))?;
         let (until_ms, from) = (until_ms.unwrap_or(u64::MAX), Height(height));
         let charged = connection.clone();
-        let encode =
-            move |Page { excerpts, next_height, searched_until_ms, is_last }| v1::EntriesPage {
-                excerpts: excerpts.iter().map(|it| charged.hold(it.to_bytes().into())).collect(),
-                next_height: next_height.0,
-                searched_until_ms,
-                is_last,
-            };
+        let encode = move |page: Page, newest: &CertifiedHeader| v1::EntriesPage {
+            excerpts: page.excerpts.iter().map(|it| charged.hold(it.to_bytes().into())).collect(),
+            next_height: page.next_height.0,
+            searched_until_ms: page.searched_until_ms,
+            is_last: page.is_last,
+            certified_header: charged.hold(newest.to_bytes().into()),
+        };
         let query = larkspur_client::Query { senders, since_ms, until_ms, from };
         Ok(Response::new(self.0.page(&connection, query, encode).await?))
     }
@@ -203,8 +203,12 @@ struct EntriesPage {
     next_height: u64,
     /// The search has covered all log times before this.
     searched_until_ms: u64,
-    /// Whether it has reached `until_ms`, or else the end of this follower's log.
+    /// Whether it has reached `until_ms`, or the time of the request if that is earlier.
     is_last: bool,
+    /// The follower's newest `CertifiedHeader`, in base64. Verify it, and that its log time is at least
+    /// `searched_until_ms` less 1.
+    #[schema(format = Byte)]
+    certified_header: String,
 }
 
 /// Find the entries of chosen senders
@@ -213,7 +217,7 @@ struct EntriesPage {
 /// proves that none is left out.
 #[utoipa::path(get, path = "/v1/entries", tag = "follower", params(EntriesQuery), responses(
     (status = 200, description = "A page.", body = EntriesPage),
-    (status = "default", description = "Pruned, not indexed yet, or refused.", body = ErrorBody),
+    (status = "default", description = "Pruned, behind the end of the span, or refused.", body = ErrorBody),
 ))]
 pub async fn entries(
     State(shared): State<Arc<Shared>>,
@@ -228,10 +232,17 @@ pub async fn entries(
         from: Height(height.unwrap_or(1)),
     };
     let charged = connection.clone();
-    let encode = move |Page { excerpts, next_height, searched_until_ms, is_last }| {
+    let encode = move |page, newest: &CertifiedHeader| {
+        let Page { excerpts, next_height, searched_until_ms, is_last } = page;
         let (excerpts, next_height) = (excerpts.iter().map(base64).collect(), next_height.0);
-        let json =
-            serde_json::to_vec(&EntriesPage { excerpts, next_height, searched_until_ms, is_last });
+        let certified_header = base64(newest);
+        let json = serde_json::to_vec(&EntriesPage {
+            excerpts,
+            next_height,
+            searched_until_ms,
+            is_last,
+            certified_header,
+        });
         charged.hold(json.expect("strings and numbers are valid JSON").into())
     };
     Ok(([(CONTENT_TYPE, "application/json")], shared.page(&connection, query, encode).await?))

@@ -11,6 +11,7 @@ mod feed;
 mod index;
 mod keeper;
 mod pages;
+mod present;
 mod readers;
 mod segment;
 mod tables;

@@ -9,10 +9,12 @@ use larkspur_api::{
 };
 use larkspur_client::{Excerpt, Page, Query};
 use larkspur_logserver::Host;
-use larkspur_proof::{Header, Height};
+use larkspur_proof::{CertifiedHeader, Header, Height};
 use larkspur_store::ProvedEntry;
 
-use super::{excerpt_of, index::Matches, still_indexing, vouchers::Window};
+use super::{
+    excerpt_of, index::Matches, present::Moment, readers::Reading, still_indexing, vouchers::Window,
+};
 use crate::shared::Shared;
 
 /// A page of several batches stays below this, which gRPC's default limit of 4 MiB allows.
@@ -29,33 +31,60 @@ struct Plan {
     page: Page,
 }
 
+/// A page that still lacks its excerpts, and the entries for those.
+struct Found<'a> {
+    page: Page,
+    batches: Vec<Vec<ProvedEntry>>,
+    tip: Height,
+    _held: (Reading<'a>, Buffered),
+}
+
 impl Shared {
-    /// What `encode` makes of the first page of `query`. It runs off the network's threads.
+    /// What `encode` makes of the first page of `query`, and of a header that shows which network's log it
+    /// is from, and how far that reaches. It runs off the network's threads.
     pub(super) async fn page<T: Send + 'static>(
         self: &Arc<Self>,
         connection: &Connection,
         query: Query,
-        encode: impl FnOnce(Page) -> T + Send + 'static,
+        encode: impl FnOnce(Page, &CertifiedHeader) -> T + Send + 'static,
     ) -> Result<T, Refusal> {
+        let asked = Moment::now();
+        let mut found = self.search(connection, &query).await?;
+        if found.page.is_last && found.page.searched_until_ms < query.until_ms {
+            // It holds no memory, and none of its party's turns, while it waits.
+            drop(found);
+            self.reach(query.until_ms, asked).await?;
+            found = self.search(connection, &query).await?;
+        }
+        let (shared, Found { mut page, batches, tip, _held }) = (self.clone(), found);
+        let finish = move || {
+            let excerpts = batches.into_iter().filter_map(|it| excerpt_of(it, &query.senders));
+            page.excerpts.extend(excerpts);
+            shared.share_certificates(&mut page.excerpts);
+            Ok(encode(page, &*shared.log.certified(tip)?))
+        };
+        connection.work(finish).await
+    }
+
+    /// Reads one page's entries from the log as it is now.
+    async fn search<'a>(
+        self: &'a Arc<Self>,
+        connection: &Connection,
+        query: &Query,
+    ) -> Result<Found<'a>, Refusal> {
         self.check_serving()?;
-        let _reading = self.page_readers.begin(connection.party)?;
-        let (shared, tip, senders) =
-            (self.clone(), self.tip.borrow().clone(), query.senders.clone());
-        self.senders.approach(tip.height).await;
+        let reading = self.page_readers.begin(connection.party)?;
+        let (shared, header, query) = (self.clone(), self.tip.borrow().clone(), query.clone());
+        let tip = header.height;
+        self.senders.approach(tip).await;
         let Plan { indexes, mut page } =
-            connection.work_or_refuse(move || shared.plan(&query, &tip)).await?;
+            connection.work_or_refuse(move || shared.plan(&query, &header)).await?;
         let mut charge = connection.buffer(0);
         let (batches, left_out) = self.read_batches(connection, indexes, &mut charge).await?;
         if let Some(Header { height, log_time_ms, .. }) = left_out {
             (page.next_height, page.searched_until_ms, page.is_last) = (height, log_time_ms, false);
         }
-        let shared = self.clone();
-        let finish = move || {
-            page.excerpts.extend(batches.into_iter().filter_map(|it| excerpt_of(it, &senders)));
-            shared.share_certificates(&mut page.excerpts);
-            Ok(encode(page))
-        };
-        connection.work(finish).await
+        Ok(Found { page, batches, tip, _held: (reading, charge) })
     }
 
     /// It searches no further than `tip`.
@@ -97,6 +126,10 @@ impl Shared {
     /// The first height that `query` asks for. It fails if that may have been pruned.
     fn start_of(&self, query: &Query, tip: &Header) -> Result<Height, Refusal> {
         let oldest = self.log.oldest_height().max(Height(1));
+        // Its first batch is published before it is stored.
+        if oldest > tip.height {
+            return Err(Refusal::new(Code::CatchingUp, "This follower has stored no batch yet."));
+        }
         let lowest = query.from.max(oldest);
         if lowest > tip.height {
             return Ok(lowest);

@@ -19,6 +19,7 @@ mod restarts;
 mod senders;
 mod settled;
 mod settled_history;
+mod short_searches;
 mod silent_calls;
 mod sources;
 mod stage;

@@ -118,8 +118,9 @@ fn query(senders: impl IntoIterator<Item = u64>) -> Query {
     Query::of(Senders::new(senders.into_iter().map(|it| key(it).public())).unwrap())
 }
 
-/// Compares all the pages with the chain, and returns them.
+/// Compares all the pages with the chain, and returns them. The chain ended in 1970, so the span ends with it.
 async fn assert_finds(client: &Client, chain: &Chain, query: Query) -> Vec<larkspur_client::Page> {
+    let query = Query { until_ms: query.until_ms.min(chain.log.last.log_time_ms + 1), ..query };
     let (mut search, mut pages) = (client.find_entries(query.clone()), Vec::new());
     while let Some(page) = search.next().await.unwrap() {
         pages.push(page);
@@ -135,10 +136,7 @@ async fn assert_finds(client: &Client, chain: &Chain, query: Query) -> Vec<larks
         Vec::from_iter(pages.iter().flat_map(|it| &it.excerpts).flat_map(Excerpt::positions)),
         expected
     );
-    assert_eq!(
-        pages.last().unwrap().searched_until_ms,
-        query.until_ms.min(chain.log.last.log_time_ms + 1)
-    );
+    assert_eq!(pages.last().unwrap().searched_until_ms, query.until_ms);
     pages
 }
 
@@ -146,7 +144,7 @@ async fn assert_finds(client: &Client, chain: &Chain, query: Query) -> Vec<larks
 async fn pages_have_exactly_the_entries_of_a_span_of_time_and_share_their_certificates() {
     let (stage, chain, client) = indexed(530, b"").await;
     for since_ms in [0, 1_000, 1_001, 256_000, 530_000, 530_001] {
-        for until_ms in [0, 1_000, 1_001, 300_000, 530_000, 530_001, u64::MAX] {
+        for until_ms in [0, 1_000, 1_001, 300_000, 530_000, 530_001] {
             assert_finds(&client, &chain, Query { since_ms, until_ms, ..query([6, 7, 30]) }).await;
         }
     }
@@ -280,6 +278,32 @@ async fn a_client_takes_no_page_with_a_false_or_unasked_entry() {
             Ok(_) => assert!(is_true),
             Err(error) => assert!(!is_true && matches!(error, Error::FalseProof(_)), "{error}"),
         }
+    }
+}
+
+#[tokio::test]
+async fn a_client_takes_a_last_page_only_if_a_header_shows_that_it_covers_the_span() {
+    let (stage, mut chain) = Stage::new().await;
+    grow(&mut chain);
+    let header = |height: usize| chain.batches[height - 1].certified.to_bytes();
+    for (certified_header, searched_until_ms, is_whole) in [
+        (header(3), 3_001, true),
+        (header(2), 3_001, false),
+        (header(2), 2_001, false),
+        (Vec::new(), 3_001, false),
+    ] {
+        let (certified_header, excerpts) = (certified_header.into(), Vec::new());
+        let page = v1::EntriesPage {
+            excerpts,
+            next_height: 4,
+            searched_until_ms,
+            is_last: true,
+            certified_header,
+        };
+        let mut pages = client_of(&stage, Liar(page))
+            .await
+            .find_entries(Query { until_ms: 3_001, ..query([0]) });
+        assert_eq!(pages.next().await.is_ok(), is_whole);
     }
 }
 

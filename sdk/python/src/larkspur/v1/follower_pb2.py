@@ -25,7 +25,7 @@ _sym_db = _symbol_database.Default()
 from larkspur.v1 import common_pb2 as larkspur_dot_v1_dot_common__pb2
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x1alarkspur/v1/follower.proto\x12\x0blarkspur.v1\x1a\x18larkspur/v1/common.proto\"Q\n\x14\x46ollowSendersRequest\x12(\n\x04\x66\x65\x65\x64\x18\x01 \x01(\x0b\x32\x1a.larkspur.v1.FollowRequest\x12\x0f\n\x07senders\x18\x02 \x03(\x0c\"k\n\x12\x46indEntriesRequest\x12\x0f\n\x07senders\x18\x01 \x03(\x0c\x12\x10\n\x08since_ms\x18\x02 \x01(\x04\x12\x15\n\x08until_ms\x18\x03 \x01(\x04H\x00\x88\x01\x01\x12\x0e\n\x06height\x18\x04 \x01(\x04\x42\x0b\n\t_until_ms\"`\n\x0b\x45ntriesPage\x12\x10\n\x08\x65xcerpts\x18\x01 \x03(\x0c\x12\x13\n\x0bnext_height\x18\x02 \x01(\x04\x12\x19\n\x11searched_until_ms\x18\x03 \x01(\x04\x12\x0f\n\x07is_last\x18\x04 \x01(\x08\x32\xa7\x01\n\x08\x46ollower\x12Q\n\rFollowSenders\x12!.larkspur.v1.FollowSendersRequest\x1a\x1b.larkspur.v1.FollowResponse0\x01\x12H\n\x0b\x46indEntries\x12\x1f.larkspur.v1.FindEntriesRequest\x1a\x18.larkspur.v1.EntriesPageb\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x1alarkspur/v1/follower.proto\x12\x0blarkspur.v1\x1a\x18larkspur/v1/common.proto\"Q\n\x14\x46ollowSendersRequest\x12(\n\x04\x66\x65\x65\x64\x18\x01 \x01(\x0b\x32\x1a.larkspur.v1.FollowRequest\x12\x0f\n\x07senders\x18\x02 \x03(\x0c\"k\n\x12\x46indEntriesRequest\x12\x0f\n\x07senders\x18\x01 \x03(\x0c\x12\x10\n\x08since_ms\x18\x02 \x01(\x04\x12\x15\n\x08until_ms\x18\x03 \x01(\x04H\x00\x88\x01\x01\x12\x0e\n\x06height\x18\x04 \x01(\x04\x42\x0b\n\t_until_ms\"z\n\x0b\x45ntriesPage\x12\x10\n\x08\x65xcerpts\x18\x01 \x03(\x0c\x12\x13\n\x0bnext_height\x18\x02 \x01(\x04\x12\x19\n\x11searched_until_ms\x18\x03 \x01(\x04\x12\x0f\n\x07is_last\x18\x04 \x01(\x08\x12\x18\n\x10\x63\x65rtified_header\x18\x05 \x01(\x0c\x32\xa7\x01\n\x08\x46ollower\x12Q\n\rFollowSenders\x12!.larkspur.v1.FollowSendersRequest\x1a\x1b.larkspur.v1.FollowResponse0\x01\x12H\n\x0b\x46indEntries\x12\x1f.larkspur.v1.FindEntriesRequest\x1a\x18.larkspur.v1.EntriesPageb\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
@@ -37,7 +37,7 @@ if not _descriptor._USE_C_DESCRIPTORS:
   _globals['_FINDENTRIESREQUEST']._serialized_start=152
   _globals['_FINDENTRIESREQUEST']._serialized_end=259
   _globals['_ENTRIESPAGE']._serialized_start=261
-  _globals['_ENTRIESPAGE']._serialized_end=357
-  _globals['_FOLLOWER']._serialized_start=360
-  _globals['_FOLLOWER']._serialized_end=527
+  _globals['_ENTRIESPAGE']._serialized_end=383
+  _globals['_FOLLOWER']._serialized_start=386
+  _globals['_FOLLOWER']._serialized_end=553
 # @@protoc_insertion_point(module_scope)

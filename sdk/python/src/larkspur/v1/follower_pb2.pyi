@@ -28,13 +28,15 @@ class FindEntriesRequest(_message.Message):
     def __init__(self, senders: _Optional[_Iterable[bytes]] = ..., since_ms: _Optional[int] = ..., until_ms: _Optional[int] = ..., height: _Optional[int] = ...) -> None: ...
 
 class EntriesPage(_message.Message):
-    __slots__ = ("excerpts", "next_height", "searched_until_ms", "is_last")
+    __slots__ = ("excerpts", "next_height", "searched_until_ms", "is_last", "certified_header")
     EXCERPTS_FIELD_NUMBER: _ClassVar[int]
     NEXT_HEIGHT_FIELD_NUMBER: _ClassVar[int]
     SEARCHED_UNTIL_MS_FIELD_NUMBER: _ClassVar[int]
     IS_LAST_FIELD_NUMBER: _ClassVar[int]
+    CERTIFIED_HEADER_FIELD_NUMBER: _ClassVar[int]
     excerpts: _containers.RepeatedScalarFieldContainer[bytes]
     next_height: int
     searched_until_ms: int
     is_last: bool
-    def __init__(self, excerpts: _Optional[_Iterable[bytes]] = ..., next_height: _Optional[int] = ..., searched_until_ms: _Optional[int] = ..., is_last: _Optional[bool] = ...) -> None: ...
+    certified_header: bytes
+    def __init__(self, excerpts: _Optional[_Iterable[bytes]] = ..., next_height: _Optional[int] = ..., searched_until_ms: _Optional[int] = ..., is_last: _Optional[bool] = ..., certified_header: _Optional[bytes] = ...) -> None: ...
