@@ -26,6 +26,7 @@ mod operators;
 mod owed;
 mod ports;
 mod reconcile;
+mod reconcile_statuses;
 mod restart;
 mod restores;
 mod schedules;

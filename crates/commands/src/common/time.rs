@@ -11,7 +11,8 @@ pub fn format_time(ms: u64) -> String {
     time.map_or(format!("{ms} (Unix ms)"), |it| it.format("%Y-%m-%d %H:%M:%S UTC").to_string())
 }
 
-/// The Unix milliseconds of a date in UTC, of an RFC 3339 time, or of that number itself.
+/// The Unix milliseconds of a date in UTC, of an RFC 3339 time, or of that number itself. A fraction is
+/// rounded up, which leaves every log time on the same side of it.
 pub fn parse_time(text: &str) -> Result<u64, String> {
     if let Ok(ms) = text.parse::<u64>() {
         let is_plausible = ms == 0 || ms >= LEAST_UNIX_MS;
@@ -20,7 +21,10 @@ pub fn parse_time(text: &str) -> Result<u64, String> {
     let midnight = |date: NaiveDate| date.and_time(NaiveTime::MIN).and_utc().timestamp_millis();
     // The parser would take 09-01-27 for the year 9.
     let date = NaiveDate::parse_from_str(text, "%Y-%m-%d").ok().map(midnight);
-    let time = || DateTime::parse_from_rfc3339(text).ok().map(|it| it.timestamp_millis());
+    let rounded_up = |it: DateTime<_>| {
+        it.timestamp_millis() + i64::from(!it.timestamp_subsec_nanos().is_multiple_of(1_000_000))
+    };
+    let time = || DateTime::parse_from_rfc3339(text).ok().map(rounded_up);
     date.or_else(time).and_then(|ms| ms.try_into().ok()).ok_or_else(|| {
         "write 2027-01-09 for midnight in UTC, 2027-01-09T08:00:00+01:00, or Unix milliseconds"
             .into()
@@ -30,6 +34,12 @@ pub fn parse_time(text: &str) -> Result<u64, String> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_day_that_ends_at_its_last_microsecond_has_its_last_millisecond() {
+        assert_eq!(parse_time("2027-01-08T23:59:59.999999Z"), parse_time("2027-01-09"));
+        assert_eq!(parse_time("2027-01-08T23:59:59.999000Z"), Ok(1_799_452_799_999));
+    }
 
     #[test]
     fn a_time_is_read_only_if_it_can_mean_one_moment() {

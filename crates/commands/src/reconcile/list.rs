@@ -3,21 +3,24 @@
 use std::{
     collections::HashMap,
     fs,
+    io::Read,
     path::{Path, PathBuf},
 };
 
 use anyhow::{Context, anyhow, bail};
-use larkspur_client::Client;
-use larkspur_proof::{Position, TxId};
+use larkspur_client::{Client, Order};
+use larkspur_proof::{Position, Transaction, TxId, codec::Codec};
 use larkspur_store::small_file;
+use rayon::prelude::*;
 
 use crate::{
     common::{Advise, Output, Result},
+    submit::lines::{MAX_SAVED_MIB, SAVED as LINES},
     user::{self, Held},
 };
 
-/// The files of a directory that are read. Any other that is named is a list of ids.
-const SAVED: [&str; 5] = ["lktx", "lkpc", "lksp", "lkfr", "lkfp"];
+/// The files of a directory that are read, with that of `submit --lines`. Any other that is named is a list of ids.
+const SAVED: [&str; 6] = ["lktx", "lkpc", "lksp", "lkfr", "lkfp", "lkor"];
 /// About ten million ids.
 const MAX_LIST_MIB: u64 = 1_024;
 const ID_DIGITS: usize = 2 * size_of::<TxId>();
@@ -31,12 +34,16 @@ pub struct Listed {
     pub places: Vec<String>,
     /// Its saved proofs, each with the position that it claims. They are not verified.
     pub proofs: Vec<(PathBuf, Position)>,
+    /// The order that it is an attempt of.
+    pub order: Option<Order>,
 }
 
 /// In the order in which the transactions are first named.
 #[derive(Default)]
 pub struct List {
     pub items: Vec<Listed>,
+    /// Each with its file. They become items once it is known which attempt to report.
+    pub orders: Vec<(Order, String)>,
     /// How many lines of the files of ids have none.
     pub lines_without_id: usize,
     numbers: HashMap<TxId, usize>,
@@ -63,10 +70,14 @@ impl List {
         self.numbers.contains_key(id)
     }
 
-    fn add(&mut self, held: Held, place: String) -> &mut Listed {
+    pub fn has_proof_of(&self, id: &TxId) -> bool {
+        self.numbers.get(id).is_some_and(|&it| !self.items[it].proofs.is_empty())
+    }
+
+    pub fn add(&mut self, held: Held, place: String) -> &mut Listed {
         let number = *self.numbers.entry(held.id()).or_insert(self.items.len());
         if number == self.items.len() {
-            self.items.push(Listed { held, places: Vec::new(), proofs: Vec::new() });
+            self.items.push(Listed { held, places: Vec::new(), proofs: Vec::new(), order: None });
         } else if matches!(held, Held::Transaction(_)) {
             self.items[number].held = held;
         }
@@ -75,6 +86,19 @@ impl List {
     }
 
     async fn add_saved(&mut self, path: &Path, client: &Client) -> Result {
+        if path.ends_with(LINES) {
+            return self.add_lines(path, client);
+        }
+        if path.extension().is_some_and(|it| it == "lkor") {
+            let order =
+                Order::from_bytes(user::read(path)?).map_err(|it| user::invalid(path, &it))?;
+            if order.network != client.committee().network() {
+                return Err(anyhow!("{} is an order for another network", path.display()))
+                    .advise("pass --committee with that network's file");
+            }
+            self.orders.push((order, path.display().to_string()));
+            return Ok(());
+        }
         let bytes = user::read_unwrapped(path)?;
         let has_transaction = user::transaction_in(&bytes).is_some();
         let (held, proof) = match user::decode_proof(path, bytes) {
@@ -83,6 +107,22 @@ impl List {
         };
         let listed = self.add(held, path.display().to_string());
         listed.proofs.extend(proof.map(|it| (path.to_owned(), it.position())));
+        Ok(())
+    }
+
+    /// After a kill, this file is the only record of the lines that `submit --lines` has sent.
+    fn add_lines(&mut self, path: &Path, client: &Client) -> Result {
+        let (name, invalid) = (path.display(), |error| user::invalid(path, &error));
+        let bytes = small_file::read_at_most(path, MAX_SAVED_MIB);
+        let bytes = bytes.with_context(|| format!("cannot read {name}"))?;
+        let mut signed = Vec::<Transaction>::from_bytes(bytes).map_err(invalid)?;
+        signed.retain(|it| !self.has_proof_of(it.id()));
+        // A damaged one would have another id, which could be proved dead.
+        signed
+            .par_iter()
+            .try_for_each(|it| it.verify_signed(client.committee()))
+            .map_err(invalid)?;
+        signed.into_iter().for_each(|it| _ = self.add(Held::Transaction(it), name.to_string()));
         Ok(())
     }
 
@@ -108,17 +148,25 @@ impl List {
 }
 
 fn is_saved(path: &Path) -> bool {
+    // That of `submit --lines` begins with a count of under 2^24, and a list that has its name does not.
+    let is_binary = || {
+        fs::File::open(path).is_ok_and(|mut it| {
+            let mut first = [1];
+            it.read_exact(&mut first).is_ok() && first == [0]
+        })
+    };
     path.extension().is_some_and(|found| SAVED.iter().any(|it| found == *it))
+        || (path.ends_with(LINES) && is_binary())
 }
 
 fn saved_in(directory: &Path) -> Result<Vec<PathBuf>> {
     let list = || fs::read_dir(directory)?.map(|entry| Ok(entry?.path())).collect();
     let listed: std::io::Result<Vec<_>> = list();
     let mut files = listed.with_context(|| format!("cannot read {}", directory.display()))?;
-    files.retain(|it| is_saved(it));
+    files.retain(|it| is_saved(it) || (it.ends_with(LINES) && it.is_file()));
     files.sort();
     if files.is_empty() {
-        return Err(anyhow!("{} has no saved transaction or proof", directory.display()))
+        return Err(anyhow!("{} has no saved order, transaction or proof", directory.display()))
             .advise("check the directory's name, or name a list of ids itself");
     }
     Ok(files)

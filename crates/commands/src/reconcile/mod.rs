@@ -1,6 +1,7 @@
 //! `larkspur reconcile`: a follower's index says where to look, and the ledger decides the rest.
 
 mod list;
+mod look_up;
 mod progress;
 mod report;
 
@@ -11,22 +12,21 @@ use std::{
 };
 
 use anyhow::{Context, anyhow};
-use futures::{StreamExt, stream};
-use larkspur_client::{
-    Client, Code, Error, Excerpt, Fate, Inclusion, Key, Options, Page, Query, Senders,
-};
+use futures::{StreamExt, TryStreamExt, stream};
+use larkspur_client::{Client, Excerpt, Options, Page, Query, Senders};
 use larkspur_proof::{Height, Preconfirmation, PublicKey, TxId};
 use larkspur_store::small_file::{self, Writing};
 use serde_json::json;
 
 use self::{
     list::{List, Listed},
+    look_up::{attempt_to_report, look_up},
     progress::{Progress, Step},
     report::{Finding, Format, Row, Status},
 };
 use crate::{
     common::{Advise, Exit, Failure, Output, Result, TrustArgs, parse_time, while_busy},
-    user::{self, Held, Promise},
+    user::{self, Held},
 };
 
 /// How many transactions are asked about at once.
@@ -43,7 +43,7 @@ const PROGRESS_EVERY: Duration = Duration::from_secs(1);
     after_help = "Example:\n  larkspur reconcile orders.csv --sender KEY --source http://127.0.0.1:7800 \\\n    --since 2027-01-09 --until 2027-01-10 --out day.csv"
 )]
 pub struct Args {
-    /// Text or CSV with ids, saved transactions and proofs, or directories of those. Only a saved
+    /// Text or CSV with ids, saved orders, transactions and proofs, or directories of those. Only a saved
     /// transaction, or a pre-confirmation that holds one, can be found dead
     #[arg(value_name = "PATH", required_unless_present = "sender")]
     paths: Vec<PathBuf>,
@@ -56,7 +56,7 @@ pub struct Args {
     /// Search from this log time: a date in UTC, an RFC 3339 time, or Unix milliseconds
     #[arg(long, value_name = "TIME", value_parser = parse_time, requires = "sender")]
     since: Option<u64>,
-    /// Search up to just before this log time [default: the end of the follower's log]
+    /// Search up to just before this log time [default: now]
     #[arg(long, value_name = "TIME", value_parser = parse_time, requires = "sender")]
     until: Option<u64>,
     /// Ask the follower that has this --ledger-listen what is settled [default: the ledger]
@@ -92,7 +92,7 @@ pub async fn run(args: Args, output: Output) -> Result {
         &args.committee,
         Options { follower_urls, ledger_url, ..Options::default() },
     )?;
-    let list = List::read(&args.paths, &client, output).await?;
+    let mut list = List::read(&args.paths, &client, output).await?;
 
     let network = client.committee().network().to_string();
     let question = json!({ "network": network, "senders": args.sender, "since": args.since, "until": args.until });
@@ -111,6 +111,7 @@ pub async fn run(args: Args, output: Output) -> Result {
         Some(query) => Some(run.search(Query { from, ..query }).await?),
         None => None,
     };
+    run.add_orders(&mut list).await?;
     run.look_up(&list).await?;
 
     let rows = run.rows(&list);
@@ -144,7 +145,16 @@ struct Run {
 
 impl Run {
     fn keep(&mut self, findings: Vec<Finding>) {
-        self.findings.extend(findings.into_iter().map(|it| (it.id, it)));
+        for mut other in findings {
+            let mut best = self.findings.remove(&other.id).unwrap_or_else(|| other.clone());
+            if other.status.strength() > best.status.strength() {
+                std::mem::swap(&mut best, &mut other);
+            }
+            // The weaker may know more, such as the payload of a mere id.
+            (best.sender, best.payload_base64) =
+                (best.sender.or(other.sender), best.payload_base64.or(other.payload_base64));
+            self.findings.insert(best.id, best);
+        }
     }
 
     fn is_report_due(&mut self) -> bool {
@@ -188,6 +198,21 @@ impl Run {
         Ok(reached_ms)
     }
 
+    /// Lists one attempt of each order: that which has a position, if any has.
+    async fn add_orders(&self, list: &mut List) -> Result {
+        let orders = std::mem::take(&mut list.orders);
+        let is_placed = |id: &TxId| {
+            list.has_proof_of(id) || self.findings.get(id).is_some_and(|it| it.position.is_some())
+        };
+        let ids =
+            stream::iter(&orders).map(|(it, _)| attempt_to_report(&self.client, it, &is_placed));
+        let ids: Vec<_> = ids.buffered(LOOK_UPS).try_collect().await?;
+        for (id, (order, place)) in ids.into_iter().zip(orders) {
+            list.add(Held::Id(id), place).order = Some(order);
+        }
+        Ok(())
+    }
+
     /// Asks about whatever the search has not found where the list has it, as a follower may leave any out.
     async fn look_up(&mut self, list: &List) -> Result {
         let is_explained = |listed: &Listed| {
@@ -207,15 +232,7 @@ impl Run {
             if step.findings[0].status.is_final() {
                 self.progress.add(&step)?;
             }
-            // The search may know more, such as the payload of a mere id.
-            let is_new = |it: &Finding| {
-                self.findings
-                    .get(&it.id)
-                    .is_none_or(|known| known.status != Status::Settled && it.status.is_final())
-            };
-            if is_new(&step.findings[0]) {
-                self.keep(step.findings);
-            }
+            self.keep(step.findings);
             if self.is_report_due() {
                 self.output
                     .progress(format_args!("asked about {done} of {total} other transactions"));
@@ -236,60 +253,6 @@ impl Run {
     }
 }
 
-/// It fails if a saved proof is false, or the answer contradicts one.
-async fn look_up(client: &Client, listed: &Listed) -> Result<Finding> {
-    let id = listed.held.id();
-    let fate = match &listed.held {
-        Held::Transaction(transaction) => while_busy(async || client.fate(transaction).await).await,
-        Held::Id(_) => Ok(Fate::Unknown),
-    };
-    let (mut inclusion, absence) = match unless_unanswerable(fate)? {
-        Some(Fate::Settled(inclusion)) => (Some(*inclusion), None),
-        Some(Fate::Dead(proof)) => (None, Some(proof)),
-        Some(Fate::Unknown) | None => (
-            unless_unanswerable(while_busy(async || client.inclusion(Key::Id(id)).await).await)?
-                .flatten(),
-            None,
-        ),
-    };
-    for (path, position) in &listed.proofs {
-        if inclusion.as_ref().is_some_and(|it| it.position() == *position) {
-            continue;
-        }
-        let saved = user::read_proof(path, client).await?;
-        if inclusion.is_none() && absence.is_none() {
-            // Ids are forgotten sooner than positions.
-            inclusion = match &saved {
-                Inclusion::Certified(held) => {
-                    unless_unanswerable(while_busy(async || client.check(held).await).await)?
-                }
-                _ => Some(saved.clone()),
-            };
-        }
-        let promise = Promise(Some(saved));
-        inclusion.iter().try_for_each(|it| promise.check(it))?;
-        absence.iter().try_for_each(|it| promise.check_absence(it))?;
-    }
-    let finding = match (inclusion, absence) {
-        (Some(inclusion), _) => Finding::by(&inclusion),
-        (None, Some(_)) => Finding::of(id, Status::Dead),
-        (None, None) => Finding::of(id, Status::Unknown),
-    };
-    Ok(match &listed.held {
-        Held::Transaction(transaction) => finding.with(transaction),
-        Held::Id(_) => finding,
-    })
-}
-
-/// One transaction must not cost the report of all the others: one that is too old to ask about, or that
-/// only the ledger could prove dead, while a follower is in its place.
-fn unless_unanswerable<T>(answer: std::result::Result<T, Error>) -> Result<Option<T>> {
-    match answer {
-        Err(error) if matches!(error.code(), Some(Code::Pruned | Code::ReadOnly)) => Ok(None),
-        answer => answer.map(Some).map_err(user::explain),
-    }
-}
-
 fn summarise(
     rows: &[Row],
     list: &List,
@@ -303,6 +266,8 @@ fn summarise(
             .map(count);
     let (unlisted, file) =
         (rows.iter().filter(|it| it.listed_in.is_empty()).count(), args.out.display());
+    let searched = searched_until_ms.map(|it| format!("; searched up to {}", report::time(it)));
+    let searched = searched.unwrap_or_default();
     output.print(
         &json!({
             "settled": settled, "forced": forced, "pending": pending, "dead": dead, "unknown": unknown,
@@ -311,7 +276,7 @@ fn summarise(
         }),
         format_args!(
             "{file}: {settled} settled, {forced} forced, {pending} pending, {dead} dead, {unknown} unknown; \
-             your list lacks {unlisted} of them"
+             your list lacks {unlisted} of them{searched}"
         ),
     )?;
     let error = match searched_until_ms.filter(|&ms| args.until.is_some_and(|until| ms < until)) {
@@ -321,21 +286,10 @@ fn summarise(
         }
         None => return Ok(()),
     };
-    Err(Failure::new(Exit::Unknown, error).advise(
-        "run it again later, with --overwrite. Sign no replacement for one that is not dead",
-    ))
-}
-
-#[cfg(test)]
-mod tests {
-    use larkspur_client::Refusal;
-
-    use super::*;
-
-    #[test]
-    fn a_question_that_the_server_cannot_answer_leaves_only_its_own_line_unknown() {
-        let after = |code: Code| unless_unanswerable::<()>(Err(Refusal::from(code).into())).ok();
-        let codes = [Code::Pruned, Code::ReadOnly, Code::Unreachable];
-        assert_eq!(codes.map(after), [Some(None), Some(None), None]);
-    }
+    let has_orders = list.items.iter().any(|it| it.order.is_some());
+    let orders =
+        if has_orders { ". `larkspur pay --outcome` says which orders have lapsed" } else { "" };
+    Err(Failure::new(Exit::Unknown, error).advise(format!(
+        "run it again later, with --overwrite. Sign no replacement for one that is not dead{orders}"
+    )))
 }

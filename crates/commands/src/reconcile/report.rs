@@ -13,7 +13,7 @@ pub enum Status {
     Settled,
     /// It is final, at this forced slot or earlier.
     Forced,
-    /// It has a position or a slot that is not final yet.
+    /// It has a position, or the promise of one, that is not final yet.
     Pending,
     /// It has no position, and can never get one.
     Dead,
@@ -22,6 +22,16 @@ pub enum Status {
 }
 
 impl Status {
+    /// A finding gives way only to one that says more.
+    pub fn strength(self) -> u8 {
+        match self {
+            Self::Unknown => 0,
+            Self::Pending => 1,
+            Self::Forced | Self::Dead => 2,
+            Self::Settled => 3,
+        }
+    }
+
     pub fn is_final(self) -> bool {
         matches!(self, Self::Settled | Self::Forced | Self::Dead)
     }
@@ -45,8 +55,10 @@ impl Finding {
         Self { id, status, position, height, log_time_ms, sender, payload_base64 }
     }
 
-    pub fn by(inclusion: &Inclusion) -> Self {
+    pub fn by(inclusion: &Inclusion, is_ledger_only: bool) -> Self {
         let status = match inclusion {
+            // The committee may yet give it an earlier position than its slot.
+            Inclusion::Accepted(it) if !is_ledger_only => return Self::of(it.id, Status::Pending),
             Inclusion::Settled(_) => Status::Settled,
             Inclusion::SettledAhead(_) => Status::Forced,
             _ => Status::Pending,
@@ -60,8 +72,11 @@ impl Finding {
     }
 
     pub fn with(self, transaction: &Transaction) -> Self {
-        let payload_base64 = Some(BASE64_STANDARD.encode(transaction.payload()));
-        Self { sender: Some(transaction.sender()), payload_base64, ..self }
+        self.with_payload(transaction.sender(), transaction.payload())
+    }
+
+    pub fn with_payload(self, sender: PublicKey, payload: &[u8]) -> Self {
+        Self { sender: Some(sender), payload_base64: Some(BASE64_STANDARD.encode(payload)), ..self }
     }
 }
 
@@ -80,6 +95,9 @@ pub enum Format {
     /// One object a line
     Json,
 }
+
+/// Excel's cells hold 32,767 characters, and the rest of a field may become another cell.
+const MAX_CELL_BYTES: usize = 32_000;
 
 /// A position is two columns, as a spreadsheet would take `12:34` for a time.
 const COLUMNS: [&str; 11] = [
@@ -108,7 +126,6 @@ pub fn encode(rows: &[Row], format: Format) -> anyhow::Result<Vec<u8>> {
         Format::Csv => {
             // Without a byte order mark, Excel does not read UTF-8.
             out.extend("\u{feff}".as_bytes());
-            // Quotes keep a field whole for a spreadsheet that also splits at semicolons.
             let mut csv = csv::WriterBuilder::new()
                 .quote_style(csv::QuoteStyle::Always)
                 .from_writer(&mut out);
@@ -123,7 +140,7 @@ pub fn encode(rows: &[Row], format: Format) -> anyhow::Result<Vec<u8>> {
 fn cells(Row { finding, listed_in }: &Row) -> [String; COLUMNS.len()] {
     let payload = finding.payload_base64.as_ref().and_then(|it| BASE64_STANDARD.decode(it).ok());
     let text = payload.and_then(|it| String::from_utf8(it).ok());
-    let text = text.filter(|it| !it.contains(char::is_control));
+    let text = text.filter(|it| !it.contains(may_end_a_cell) && it.len() <= MAX_CELL_BYTES);
     [
         Some(finding.id.to_string()),
         Some(format!("{:?}", finding.status).to_lowercase()),
@@ -135,9 +152,25 @@ fn cells(Row { finding, listed_in }: &Row) -> [String; COLUMNS.len()] {
         finding.sender.map(|it| it.to_string()),
         text.as_deref().map(as_text),
         finding.payload_base64.as_deref().filter(|_| text.is_none()).map(as_text),
-        (!listed_in.is_empty()).then(|| as_text(&listed_in.join(" "))),
+        (!listed_in.is_empty()).then(|| as_text(&places(listed_in))),
     ]
     .map(Option::unwrap_or_default)
+}
+
+/// Quotes protect a field only from the separator that stands before them. A spreadsheet that splits at
+/// another begins a new cell there, with no apostrophe.
+fn may_end_a_cell(character: char) -> bool {
+    character.is_control() || matches!(character, ';' | '|' | '\u{2028}' | '\u{2029}')
+}
+
+/// A customer may have named a file.
+fn places(listed_in: &[String]) -> String {
+    let mut text = listed_in.join(" ").replace(may_end_a_cell, "?");
+    if text.len() > MAX_CELL_BYTES {
+        text.truncate(text.floor_char_boundary(MAX_CELL_BYTES));
+        text.push('…');
+    }
+    text
 }
 
 /// A log time in RFC 3339, or the bare number if no calendar reaches that far.
@@ -158,7 +191,9 @@ mod tests {
     #[test]
     fn a_payload_stays_text_in_the_csv() {
         for (payload, expected) in [
-            (&b"=HYPERLINK(\"x\",\"y\");1"[..], ["'=HYPERLINK(\"x\",\"y\");1", ""]),
+            (&b"=HYPERLINK(\"x\",\"y\")"[..], ["'=HYPERLINK(\"x\",\"y\")", ""]),
+            (b"a;=1", ["", "'YTs9MQ=="]),
+            (&[b'='; 33_000], ["", &format!("'{}", "PT09".repeat(11_000))]),
             (b"007", ["'007", ""]),
             (b"a\n=1", ["", "'YQo9MQ=="]),
             (b"\xf8\x00", ["", "'+AA="]),
