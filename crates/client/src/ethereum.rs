@@ -36,6 +36,12 @@ pub trait EthereumNode: Debug + Send + Sync {
 
     /// Forces a transaction, unless it has a slot, and waits until a finalized block has that.
     fn force(&self, transaction: Transaction) -> BoxFuture<'_, Result<Position, Refusal>>;
+
+    /// Runs beside a wait for this transaction's fate. If it has an account, it pays to close any round that
+    /// the fate depends on, once no watcher has.
+    fn close_rounds_for(&self, _: Transaction) -> BoxFuture<'_, std::convert::Infallible> {
+        Box::pin(std::future::pending())
+    }
 }
 
 /// What one finalized block says of a transaction.
