@@ -57,6 +57,11 @@ pub enum Error {
     /// The application's cursor does not belong to the client's committee.
     #[error("the application's state is of another network; start it on empty storage")]
     OtherNetwork(#[source] proof::Error),
+    /// The client's committee file cannot verify the batches from the application's cursor on.
+    #[error(
+        "the application's state is in epoch {0}: keep it, and give the committee file of epoch {0} or earlier"
+    )]
+    LaterCommittee(u64),
     /// The log has another batch at the cursor's height than the one that was executed.
     #[error("batch {0} is not the one that the application executed: the log has forked")]
     Diverged(Height),
@@ -164,6 +169,11 @@ impl Runner {
     ) -> Result<(Cursor, History), Error> {
         let committee = self.client.committee();
         let genesis = || Cursor { last: Header::genesis(committee), settled: Head::default() };
+        let ours = saved.as_ref().filter(|it| it.last.height > Height(0)).map(|it| &it.last);
+        let epoch = ours.map_or(1, |it| it.epoch);
+        if epoch < committee.epoch() && ours.is_none_or(|it| it.network == committee.network()) {
+            return Err(Error::LaterCommittee(epoch));
+        }
         let cursor = saved.unwrap_or_else(genesis);
         if cursor.last.height > Height(0) {
             // The feed finds the closing proofs for a later epoch, and then verifies the header.

@@ -216,6 +216,41 @@ async fn a_settled_runner_shows_no_head_until_the_state_that_it_resumes_has_sett
     assert_eq!(timeout(DEADLINE, shown).await.unwrap().unwrap().settled.height, Height(1));
 }
 
+impl Network {
+    /// Closes the first epoch, and gives the client the next one's committee file.
+    async fn pin_the_next_epoch(&mut self) {
+        let old = self.client.committee().file().clone();
+        let next = self.fixture.successor(4..8, |file| {
+            file.ledger = old.ledger.clone();
+            file.members.iter_mut().for_each(|it| it.url.clone_from(&old.members[0].url));
+        });
+        let closing = self.log.close(self.next_time_ms(), &next);
+        self.ledger.post(vec![closing.to_bytes().into()]).await.unwrap();
+        self.client = Client::new(next.committee, Options::default()).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_committee_file_that_is_later_than_the_state_is_named_as_the_fault() {
+    let (mut network, disk) = (Network::start(b"network1").await, Disk::default());
+    network.append(&[0]).await;
+    network.run_to_the_end(&disk).await.unwrap();
+    network.pin_the_next_epoch().await;
+    for disk in [disk, Disk::default()] {
+        let error = network.run_to_the_end(&disk).await.unwrap_err().to_string();
+        assert!(error.contains("committee file of epoch 1"), "{error}");
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "a new copy needs the first file")]
+async fn known_issue_a_new_copy_of_an_application_needs_the_first_committee_file() {
+    let mut network = Network::start(b"network1").await;
+    network.append(&[0]).await;
+    network.pin_the_next_epoch().await;
+    network.run_to_the_end(&Disk::default()).await.expect("a new copy needs the first file");
+}
+
 #[test]
 fn the_guide_shows_the_example_as_it_is() {
     let guide = include_str!("../../../docs/integrate/application.md");

@@ -11,7 +11,7 @@ use std::{
     fs, io, iter,
     path::Path,
     sync::{
-        Arc,
+        Arc, Mutex,
         atomic::{AtomicU64, Ordering},
     },
     time::{Duration, SystemTime},
@@ -52,6 +52,8 @@ const MARKER_BYTES: usize = MARKER_PREFIX.len() + size_of::<u64>();
 /// The key of a batch's digest is this and its height.
 const DIGEST_PREFIX: &[u8] = b"digest";
 
+const UNPOISONED: &str = "nothing panics under this lock";
+
 /// What became of one transaction.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Receipt {
@@ -88,6 +90,9 @@ pub struct Database {
     complete_before_ms: Arc<AtomicU64>,
     /// The first damage that a read has met.
     damage: Arc<SetOnce<String>>,
+    /// What readers see while a commit is under way. Fjall's own snapshots would show a part of that commit
+    /// once a flush or a compaction has ended, as that publishes a later sequence number.
+    before_commit: Arc<Mutex<Option<fjall::Snapshot>>>,
 }
 
 impl Database {
@@ -129,6 +134,7 @@ impl Database {
             commits: Arc::default(),
             complete_before_ms,
             damage: Arc::default(),
+            before_commit: Arc::default(),
         };
         database.commits.store(database.last_commit()?, Ordering::Relaxed);
         let complete_before_ms = database.snapshot().complete_before_ms()?;
@@ -172,7 +178,10 @@ impl Database {
             batch.remove(keyspace, marker(last));
             batch.insert(keyspace, marker(last + 1), []);
         }
-        batch.durability(Some(PersistMode::SyncData)).commit()
+        *self.before_commit.lock().expect(UNPOISONED) = Some(self.inner.snapshot());
+        batch.durability(Some(PersistMode::SyncData)).commit()?;
+        *self.before_commit.lock().expect(UNPOISONED) = None;
+        Ok(())
     }
 
     /// Waits until a read has met damage, and describes it.
@@ -260,7 +269,11 @@ impl Database {
 
     /// The state as of the last commit. It stays the same while later commits go on.
     pub fn snapshot(&self) -> Snapshot<'_> {
-        Snapshot { database: self, inner: self.inner.snapshot() }
+        let before_commit = self.before_commit.lock().expect(UNPOISONED);
+        Snapshot {
+            database: self,
+            inner: before_commit.clone().unwrap_or_else(|| self.inner.snapshot()),
+        }
     }
 }
 
@@ -426,6 +439,34 @@ mod tests {
     use larkspur_application::client::proof::fixtures::Fixture;
 
     use super::*;
+
+    #[test]
+    fn a_snapshot_has_all_of_a_commit_or_none_although_a_compaction_ends_meanwhile() {
+        let (dir, fixture) = (tempfile::tempdir().unwrap(), Fixture::new(4));
+        let database = Database::open(dir.path()).unwrap();
+        let header = fixture.log().append(1, Vec::new()).header().to_bytes();
+        let cursor = Cursor::from_bytes(&[header, vec![0; 20]].concat()).unwrap();
+        let account =
+            |number: u16| PublicKey(std::array::from_fn(|at| number.to_be_bytes()[at % 2]));
+        let commit = |cents| {
+            let balances = (0..50_000).map(|number| (account(number), cents)).collect();
+            let summary = Summary { supply: cents, ..Summary::genesis(fixture.sender.public()) };
+            database.commit(Changes { balances, ..Changes::default() }, &summary, &cursor).unwrap();
+        };
+        commit(1);
+        database.flush("state_hashes");
+        std::thread::scope(|scope| {
+            let writer = scope.spawn(|| (2..20).for_each(commit));
+            while !writer.is_finished() {
+                database.state_hashes.major_compact().unwrap();
+                let state = database.snapshot();
+                assert_eq!(
+                    state.balance(&account(0)).unwrap(),
+                    state.summary().unwrap().unwrap().supply
+                );
+            }
+        });
+    }
 
     #[test]
     fn a_receipt_is_dropped_only_once_the_executed_log_is_an_hour_past_its_expiry() {

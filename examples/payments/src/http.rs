@@ -37,17 +37,24 @@ struct Api {
     database: Database,
     client: Client,
     heads: watch::Receiver<Heads>,
+    /// It is false on Ethereum, unless the client has a node.
+    sees_rounds: bool,
 }
 
 type Answer = Result<Json<Value>, Refusal>;
 
-pub fn router(database: Database, client: Client, heads: watch::Receiver<Heads>) -> Router {
+pub fn router(
+    database: Database,
+    client: Client,
+    heads: watch::Receiver<Heads>,
+    sees_rounds: bool,
+) -> Router {
     Router::new()
         .route("/v1/results/{id}", get(result))
         .route("/v1/accounts/{account}", get(account))
         .route("/v1/state-hashes/{height}", get(state_hash))
         .route("/v1/status", get(status))
-        .with_state(Arc::new(Api { database, client, heads }))
+        .with_state(Arc::new(Api { database, client, heads, sees_rounds }))
 }
 
 /// Refuses every request until the runner has found the state of this height to be settled.
@@ -101,7 +108,7 @@ async fn result(
                 "id": id,
                 "position": receipt.position,
                 "outcome": receipt.outcome,
-                "settled": receipt.position < settled.position,
+                "settled": api.sees_rounds.then_some(receipt.position < settled.position),
             })));
         }
         if api.database.may_have_dropped(&id) {
@@ -145,7 +152,7 @@ async fn state_hash(
 
 async fn status(State(api): State<Arc<Api>>) -> Answer {
     let Heads { settled, certified, .. } = *api.heads.borrow();
-    let staleness = api.staleness();
+    let (staleness, sees_rounds) = (api.staleness(), api.sees_rounds);
     let head = |Head { height, position }| json!({ "height": height, "position": position });
     let read = api.read(move |state| {
         let (cursor, summary) = (state.cursor()?, state.summary()?);
@@ -155,7 +162,7 @@ async fn status(State(api): State<Arc<Api>>) -> Answer {
         Ok(json!({
             "in_sync": staleness <= IN_SYNC_WITHIN,
             "staleness_ms": staleness.as_millis(),
-            "settled": head(settled),
+            "settled": sees_rounds.then(|| head(settled)),
             "executed": head(executed),
             "certified": head(certified),
             "state_hash": summary.as_ref().map(|it| it.state_hash()),
@@ -197,7 +204,7 @@ mod tests {
         let summary = Summary::genesis(fixture.sender.public());
         database.commit(changes, &summary, &cursor.unwrap()).unwrap();
         let client = Client::new(fixture.committee, Options::default()).unwrap();
-        let api = State(Arc::new(Api { database, client, heads }));
+        let api = State(Arc::new(Api { database, client, heads, sees_rounds: true }));
         result(api, Ok(Path(id)), Ok(Query(Wait { wait_ms: 0 }))).await.unwrap_err().code
     }
 
@@ -218,7 +225,7 @@ mod tests {
         database.commit(changes, &summary, &cursor.unwrap()).unwrap();
         let client = Client::new(fixture.committee, Options::default()).unwrap();
         let heads = watch::channel(Heads::default()).1;
-        let api = State(Arc::new(Api { database, client, heads }));
+        let api = State(Arc::new(Api { database, client, heads, sees_rounds: true }));
         let Json(balance) = account(api.clone(), Ok(Path(owner))).await.unwrap();
         let Json(status) = status(api).await.unwrap();
         assert_eq!([&balance["cents"], &status["supply_cents"]], ["9007199254740993"; 2]);
@@ -259,8 +266,21 @@ mod tests {
         let database = after_one_batch(dir.path(), &fixture);
         let client = Client::new(fixture.committee, Options::default()).unwrap();
         let heads = watch::channel(Heads::default()).1;
-        let Json(status) = status(State(Arc::new(Api { database, client, heads }))).await.unwrap();
+        let Json(status) =
+            status(State(Arc::new(Api { database, client, heads, sees_rounds: true })))
+                .await
+                .unwrap();
         assert_eq!([&status["executed"]["height"], &status["certified"]["height"]], [1, 1]);
+    }
+
+    #[tokio::test]
+    async fn a_copy_that_sees_no_rounds_does_not_say_what_is_settled() {
+        let (dir, fixture) = (tempfile::tempdir().unwrap(), Fixture::new(4));
+        let database = after_one_batch(dir.path(), &fixture);
+        let client = Client::new(fixture.committee, Options::default()).unwrap();
+        let api =
+            Api { database, client, heads: watch::channel(Heads::default()).1, sees_rounds: false };
+        assert!(status(State(Arc::new(api))).await.unwrap()["settled"].is_null());
     }
 
     #[tokio::test]
@@ -268,7 +288,12 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let client = Client::new(Fixture::new(4).committee, Options::default()).unwrap();
         let (sender, heads) = watch::channel(Heads::default());
-        let api = Arc::new(Api { database: Database::open(dir.path()).unwrap(), client, heads });
+        let api = Arc::new(Api {
+            database: Database::open(dir.path()).unwrap(),
+            client,
+            heads,
+            sees_rounds: true,
+        });
         let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
         for (log_time_ms, in_sync) in [(now_ms - 60_000, false), (now_ms + 60_000, true)] {
             sender.send_modify(|heads| heads.executed_log_time_ms = log_time_ms);

@@ -31,6 +31,7 @@ use larkspur_application::{
         proof::{Committee, PublicKey},
     },
 };
+use larkspur_ethereum::Ethereum;
 use serde_json::json;
 use tokio::net::TcpListener;
 
@@ -72,7 +73,10 @@ struct Run {
     /// Read the log from this follower. Repeat it to name more [default: any member]
     #[arg(long, value_name = "URL")]
     follower: Vec<String>,
-    /// Execute only what the ledger has settled. Not on Ethereum
+    /// On a network that settles on Ethereum: a JSON-RPC node that you trust to say what is final
+    #[arg(long, value_name = "URL", env = "LARKSPUR_ETHEREUM_URL", hide_env_values = true)]
+    ethereum_url: Option<String>,
+    /// Execute only what the ledger has settled
     // Gains a log that no number of faulty members can revoke. Off because it runs up to two rounds
     // behind. Turn it on where finality matters more than delay. Its cost was not measured (journal
     // 130).
@@ -99,13 +103,20 @@ async fn run(args: Run) -> Result<()> {
     let committee = fs::read_to_string(&args.committee).with_context(|| {
         format!("cannot read {path}: pass --committee, or start `larkspur dev`")
     })?;
-    let options = Options { follower_urls: args.follower, ..Options::default() };
     let committee = Arc::new(Committee::from_json(&committee)?);
+    let is_on_ethereum = committee.file().ledger.contract().is_some();
+    let url = args.ethereum_url.filter(|_| is_on_ethereum);
+    let node = url.map(|url| Ethereum::new(&url, committee.clone())).transpose()?;
+    let sees_rounds = !is_on_ethereum || node.is_some();
     ensure!(
-        !args.settled_only || committee.file().ledger.key().is_some(),
-        "this network settles on Ethereum, and this program has no Ethereum node with which to \
-         check a round: leave out --settled-only"
+        sees_rounds || !args.settled_only,
+        "this network settles on Ethereum: pass --ethereum-url, or leave out --settled-only"
     );
+    if !sees_rounds {
+        tracing::warn!("without --ethereum-url, this copy cannot tell what is settled");
+    }
+    let ethereum = node.map(|node| Arc::new(node) as _);
+    let options = Options { follower_urls: args.follower, ethereum, ..Options::default() };
     let client = Client::new(committee, options)?;
     let finality = if args.settled_only { Finality::Settled } else { Finality::Certified };
     let runner = Runner::new(client.clone(), finality);
@@ -118,7 +129,7 @@ async fn run(args: Run) -> Result<()> {
     let listener =
         listener.with_context(|| format!("cannot use {}: pass --listen", args.listen))?;
     println!("{}", json!({ "url": format!("http://{}", listener.local_addr()?) }));
-    let mut router = http::router(database.clone(), client, runner.heads());
+    let mut router = http::router(database.clone(), client, runner.heads(), sees_rounds);
     if args.settled_only
         && let Some(saved) = database.snapshot().cursor().map_err(|it| anyhow!(it))?
     {
@@ -166,8 +177,15 @@ mod tests {
         let [committee, data] = ["committee.json", "data"].map(|it| dir.path().join(it));
         fs::write(&committee, serde_json::to_string(&file).unwrap()).unwrap();
         let (issuer, follower) = (fixture.sender.public(), Vec::new());
-        let args =
-            Run { committee, issuer, data: data.clone(), listen, follower, settled_only: true };
+        let args = Run {
+            committee,
+            issuer,
+            data: data.clone(),
+            listen,
+            follower,
+            ethereum_url: None,
+            settled_only: true,
+        };
         let error = run(args).unwrap_err().to_string();
         assert!(error.contains("leave out --settled-only"), "{error}");
         assert!(!data.exists());
