@@ -55,24 +55,40 @@ pub async fn run(args: Args, output: Output) -> Result {
     prepare(&args.out, &files)?;
     let mut writer = Writer { client: &client, dir: &args.out, rounds: HashMap::new() };
     let mut unproved = Vec::new();
+    let mut pass_over = |file: &Path, failure: Failure| {
+        output.progress(failure.message());
+        unproved.push(file.to_string_lossy().into_owned());
+    };
     for files in files.chunks(FILES_AT_ONCE) {
-        let old = files.iter().map(|file| read(file)).collect::<Result<Vec<_>>>()?;
+        let mut old = Vec::new();
+        for file in files {
+            match read(file) {
+                Ok(it) => old.push(it),
+                Err(failure) => pass_over(file, failure),
+            }
+        }
         let claims = Vec::from_iter(old.iter().map(|it| it.proof.clone()));
         let proofs = once_caught_up(async || client.reanchor(&claims).await).await;
         for (old, proof) in old.into_iter().zip(proofs.map_err(user::explain)?) {
-            let name = old.file.to_string_lossy();
-            if !writer.write(old, proof).await? {
-                unproved.push(name);
+            let file = old.file;
+            match writer.write(old, proof).await {
+                Ok(true) => {}
+                Ok(false) => {
+                    pass_over(file, anyhow!("the ledger does not prove {}", file.display()).into())
+                }
+                Err(failure) if failure.exit() == Exit::Invalid => pass_over(file, failure),
+                Err(failure) => return Err(failure),
             }
         }
     }
+    unproved.sort();
     let (done, total) = (files.len() - unproved.len(), files.len());
     let summary = json!({ "reanchored": done, "unproved": unproved });
     output.print(&summary, format!("re-anchored: {done} of {total}"))?;
     let Some(first) = unproved.first() else { return Ok(()) };
     let error = anyhow!("the ledger does not prove {} of them, such as {first}", unproved.len());
     Err(Failure::new(Exit::Unknown, error).advise(
-        "do not rely on those: unless they are too recent to have settled, they are forged",
+        "do not rely on those: unless they are too recent to have settled, they are damaged or forged",
     ))
 }
 

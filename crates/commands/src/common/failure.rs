@@ -57,6 +57,11 @@ impl Failure {
         Self { error: self.error.context(context), ..self }
     }
 
+    /// What went wrong, in one line.
+    pub fn message(&self) -> String {
+        format!("{:#}", self.error)
+    }
+
     /// The exit code that it causes.
     pub fn exit(&self) -> Exit {
         self.exit
@@ -72,7 +77,7 @@ impl Failure {
         if self.is_reader_gone() {
             return ExitCode::SUCCESS;
         }
-        let (error, code) = (format!("{:#}", self.error), self.exit as u8);
+        let (error, code) = (self.message(), self.exit as u8);
         let text = match &self.advice {
             _ if output.json => {
                 json!({ "error": error, "advice": self.advice, "exit_code": code }).to_string()
