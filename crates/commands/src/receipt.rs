@@ -202,6 +202,8 @@ impl Args {
                 }
                 match client.fate(transaction).await? {
                     Fate::Settled(it) if matches!(*it, Inclusion::Settled(_)) => Ok(Some(*it)),
+                    // The wait tells that it is dead, or finds its exact position.
+                    _ if self.wait => Ok(None),
                     _ => Err(error),
                 }
             }

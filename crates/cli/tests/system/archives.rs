@@ -169,6 +169,11 @@ async fn assert_pruned_and_not_denied(stage: &Stage, old: &Preconfirmation) {
     let (exit, lines) = within("it ends", larkspur(dir, "receipt old.lktx --out old.json")).await;
     assert_eq!(exit, 0, "{lines:?}");
     fs::remove_file(dir.join("old.json")).unwrap();
+    let (exit, lines) = within("it ends", larkspur(dir, "status old.lktx")).await;
+    assert!(exit == 0 && lines[0]["standing"] == "settled", "{lines:?}");
+    fs::write(dir.join("unsent.lktx"), unsent.bytes()).unwrap();
+    let (exit, lines) = within("it ends", larkspur(dir, "receipt unsent.lktx --wait")).await;
+    assert_eq!(exit, 7, "{lines:?}");
 }
 
 #[tokio::test]

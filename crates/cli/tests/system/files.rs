@@ -1,10 +1,12 @@
 //! Commands take every true file, and leave none that is torn.
 
-use std::fs;
+use std::{fs, process::Stdio};
 
+use larkspur_harness::faults::Action;
 use larkspur_proof::{MemberId, codec::Codec};
+use tokio::{io::AsyncReadExt, process::Command};
 
-use crate::stage::{Stage, committee_of, http_get, larkspur, until, within};
+use crate::stage::{BINARY, Stage, committee_of, http_get, larkspur, until, within};
 
 #[tokio::test]
 async fn an_interrupted_settle_can_be_run_again() {
@@ -47,4 +49,26 @@ async fn verify_takes_the_closing_proofs_of_a_first_epoch() {
         3,
         "its own file is called invalid"
     );
+}
+
+#[tokio::test]
+async fn an_interrupted_wait_leaves_no_weaker_proof_under_the_final_ones_name() {
+    let mut stage = Stage::start(committee_of(4)).await;
+    stage.hit_all(Action::LedgerStall).await;
+    let (dir, id) = (stage.cluster.layout().dir().to_owned(), stage.till.confirm(1).await[0].id);
+    let mut status = Command::new(BINARY);
+    status.args([
+        "status",
+        &id.to_string(),
+        "--wait",
+        "--out=final.lksp",
+        "--committee=committee.json",
+    ]);
+    let mut status =
+        status.current_dir(&dir).stdout(Stdio::piped()).kill_on_drop(true).spawn().unwrap();
+    within("it has a first proof", status.stdout.as_mut().unwrap().read_u8()).await.unwrap();
+    assert!(!dir.join("final.lksp").exists());
+    stage.hit_all(Action::LedgerResume).await;
+    assert!(within("it settles", status.wait()).await.unwrap().success());
+    assert!(fs::read(dir.join("final.lksp")).unwrap().starts_with(b"LKSP"));
 }

@@ -4,7 +4,7 @@ mod slowness;
 use std::{convert::Infallible, path::PathBuf, str::FromStr};
 
 use anyhow::anyhow;
-use larkspur_client::{Fate, Inclusion, Key, Options};
+use larkspur_client::{Code, Fate, Inclusion, Key, Options};
 use larkspur_proof::{Transaction, codec::Codec};
 
 use crate::{
@@ -119,10 +119,16 @@ pub async fn run(args: Args, output: Output) -> Result {
             other => Held::Id(*other.id()),
         },
     };
-    if !look_up(Key::Id(held.id())).await? {
+    // Only its signed bytes can be sought in the log, once the ledger has forgotten its id.
+    let is_pruned = matches!(held, Held::Transaction(_))
+        && client
+            .ledger_inclusion(Key::Id(held.id()))
+            .await
+            .is_err_and(|it| it.code() == Some(Code::Pruned));
+    if !is_pruned && !look_up(Key::Id(held.id())).await? {
         return Ok(());
     }
-    match held.fate(&client, true).await? {
+    match held.fate(&client, args.wait).await? {
         Fate::Settled(inclusion) => show(&inclusion).map(drop),
         Fate::Dead(proof) => promise.check_absence(&proof).and(Err(user::dead(&proof))),
         Fate::Unknown => Err(held.unknown()),
@@ -142,11 +148,12 @@ impl Args {
         ))
     }
 
-    /// Prints and saves an inclusion, and says whether to wait for a later one.
+    /// Prints an inclusion, and says whether to wait for a later one. If not, it saves this one.
     fn show(&self, inclusion: &Inclusion, output: Output) -> Result<bool> {
-        let summary = Summary::of(inclusion).saved_if_asked(inclusion, &self.out)?;
+        let (summary, waits) = (Summary::of(inclusion), self.wait && !inclusion.is_final());
+        // An interruption would leave a weaker proof under the name that was meant for a final one.
+        let summary = if waits { summary } else { summary.saved_if_asked(inclusion, &self.out)? };
         output.print(&summary, &summary)?;
-        let waits = self.wait && !inclusion.is_final();
         if waits {
             output.progress("waiting for the ledger's round...");
         }
