@@ -1,6 +1,14 @@
 //! Finds a transaction's fate in the settled log itself, where no server's word will do (U7).
 
-use std::{collections::HashMap, ops::Range, sync::Arc, time::Duration};
+use std::{
+    collections::HashMap,
+    ops::Range,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use larkspur_api::{
     Code, Refusal,
@@ -54,6 +62,7 @@ struct Kept {
     subject: Subject,
     search: Arc<Mutex<Search>>,
     used_at: Instant,
+    reached: Arc<AtomicU64>,
 }
 
 #[derive(Default)]
@@ -66,6 +75,8 @@ struct Search {
     /// The last round whose forced transactions were read.
     round: Option<RoundHeader>,
     found: HashMap<TxId, Position>,
+    /// The greatest height that it has ever read, for those who do not hold its lock.
+    reached: Arc<AtomicU64>,
 }
 
 impl Search {
@@ -90,9 +101,17 @@ impl Searches {
             let Some(spare) = all.iter().position(is_spare) else { return Arc::default() };
             all.remove(spare);
         }
-        let search = Arc::<Mutex<Search>>::default();
-        all.push(Kept { subject, search: search.clone(), used_at: Instant::now() });
+        let reached = Arc::<AtomicU64>::default();
+        let search = Arc::new(Mutex::new(Search { reached: reached.clone(), ..Search::default() }));
+        all.push(Kept { subject, search: search.clone(), used_at: Instant::now(), reached });
         search
+    }
+
+    /// How far a search that outlasts its call has read for this transaction.
+    pub(crate) fn reached(&self, transaction: &Transaction) -> Option<Height> {
+        let all = self.0.lock().expect("nothing panics under this lock");
+        let kept = all.iter().find(|it| it.subject.covers(transaction))?;
+        Some(Height(kept.reached.load(Relaxed)))
     }
 }
 
@@ -134,7 +153,7 @@ impl Client {
         if let Err(error) = &ended
             && error.code().is_none_or(|code| code == Code::Pruned && !search.is_proved)
         {
-            *search = Search::default();
+            *search = Search { reached: search.reached.clone(), ..Search::default() };
         }
         search.is_over = ended.is_ok() || search.last.is_none();
         ended.map(|()| Some(search))
@@ -173,6 +192,7 @@ impl Client {
             }
             own.into_iter().for_each(|(position, it)| search.add(position, it));
             last = header.clone();
+            search.reached.fetch_max(last.height.0, Relaxed);
             (search.last, search.is_proved) = (Some(last.clone()), false);
         }
         drop(feed);

@@ -1,10 +1,10 @@
 //! Paying an order at most once, with nothing on disk. `docs/spec/wallet.md` has the argument.
 
-use std::{collections::HashMap, sync::Mutex, time::Duration};
+use std::{collections::HashMap, convert::Infallible, sync::Mutex, time::Duration};
 
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use larkspur_api::{Code, Refusal, Retry};
-use larkspur_proof::{Error as Flaw, Transaction, TxId, Via, codec::Codec};
+use larkspur_proof::{Error as Flaw, Height, Transaction, TxId, Via, codec::Codec};
 use tokio::{
     sync::Semaphore,
     time::{Instant, sleep, sleep_until, timeout, timeout_at},
@@ -105,6 +105,13 @@ impl Wallet {
         self.run(order, None).await
     }
 
+    /// How far the log has been searched for the order's open attempt, if that needs a search. While this rises
+    /// from one unknown outcome to the next, call again at once, as only this process can go on from there.
+    pub fn searched(&self, order: &Order) -> Option<Height> {
+        let open = lock(&self.dead).get(&(order.attempt_id(0), order.step_ms)).copied();
+        self.client.network.searches.reached(&order.attempt(open.unwrap_or(0)))
+    }
+
     async fn run(&self, order: &Order, via: Option<Via>) -> Result<Payment, WalletError> {
         self.check(order, via)?;
         let deadline = sleep(self.client.network.options.deadline).deadline();
@@ -155,11 +162,22 @@ impl Wallet {
 
 impl Attempt<'_> {
     async fn decide(&self, via: Option<Via>) -> Decision {
-        match via {
-            None => first_of(vec![self.ask(false).boxed(), self.look_up().boxed()]).await,
+        let decision = match via {
+            None => return self.look().await,
             Some(Via::Ledger) => first_of(vec![self.ask(true).boxed(), self.force().boxed()]).await,
             Some(_) => self.pay().await,
+        };
+        let retry = lock(self.last_refusal).as_ref().map(|it| it.code.retry());
+        if !matches!((&decision, retry), (Decision::GiveUp, Some(Retry::Never))) {
+            return decision;
         }
+        // An earlier call may have paid it. The caller still needs this refusal, and no later one.
+        let (transaction, last_refusal) = (self.transaction.clone(), &Mutex::default());
+        Attempt { transaction, last_refusal, ..*self }.look().await
+    }
+
+    async fn look(&self) -> Decision {
+        first_of(vec![self.ask(false).boxed(), self.look_up().boxed()]).await
     }
 
     /// The ledger hears of an attempt only if the members do not simply confirm it.
@@ -224,7 +242,7 @@ impl Attempt<'_> {
         match code {
             // Only its fate can tell what became of it (O3).
             Code::Expired => return Next::End(None),
-            // Nothing changes until the caller has mended its token or its order.
+            // Sending is of no use until the caller has mended its token or its order.
             _ if code.retry() == Retry::Never => return Next::End(Some(Decision::GiveUp)),
             _ => sleep(PAUSE).await,
         }
@@ -249,6 +267,15 @@ impl Attempt<'_> {
         tokio::select! {
             decision = poll(once) => self.unless_failed(decision.map(Some)),
             never = self.wallet.client.mind_restarts(None) => match never {},
+            never = self.close_rounds() => match never {},
+        }
+    }
+
+    /// On Ethereum, the watchers that close rounds may be as silent as the committee.
+    async fn close_rounds(&self) -> Infallible {
+        match self.wallet.client.node() {
+            Ok(node) => node.close_rounds_for(self.transaction.clone()).await,
+            Err(_) => std::future::pending().await,
         }
     }
 

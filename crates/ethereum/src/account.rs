@@ -18,6 +18,8 @@ pub struct Account {
     pub max_fee_gwei: u32,
     /// The nonces of the transactions that this process is waiting for.
     pub(crate) nonces: Arc<Mutex<Nonces>>,
+    /// Held by the one wait that may be closing a round, as thousands may need the same close.
+    pub(crate) closer: Arc<tokio::sync::Mutex<()>>,
 }
 
 impl Account {
@@ -41,7 +43,12 @@ impl Account {
     }
 
     fn of(signer: PrivateKeySigner) -> Self {
-        Self { signer, max_fee_gwei: Self::MAX_FEE_GWEI, nonces: Arc::default() }
+        Self {
+            signer,
+            max_fee_gwei: Self::MAX_FEE_GWEI,
+            nonces: Arc::default(),
+            closer: Arc::default(),
+        }
     }
 
     /// Where to send it ether.

@@ -158,6 +158,49 @@ impl Ethereum {
         }
     }
 
+    /// Closes, as [`Self::close`] does, the round that has this transaction's slot or would prove it dead.
+    pub(crate) async fn close_for_ever(&self, transaction: &Transaction) -> Infallible {
+        let (Some(account), Ok(mut sender)) = (&self.account, Sender::new(self)) else {
+            return std::future::pending().await;
+        };
+        loop {
+            let turn = account.closer.lock().await;
+            // The wait reports what is wrong with the node, and the forcing with the account.
+            while let Ok(head) = self.latest().await
+                && let Ok(Some(round)) = self.overdue_for(head, transaction).await
+            {
+                _ = self.offer_close(&mut sender, head, round).await;
+                sleep(self.pause()).await;
+            }
+            sender.release();
+            drop(turn);
+            sleep(self.pause()).await;
+        }
+    }
+
+    /// The open round, if the watchers have left it, and this transaction's fate waits for its close.
+    async fn overdue_for(&self, head: Block, it: &Transaction) -> Result<Option<Round>, Error> {
+        let open = self.call(head, Settlement::openRoundCall).await?;
+        let due = Duration::from_secs(open.dueSeconds.saturating_to());
+        if head.unix_seconds.saturating_sub(due.as_secs()) <= max_delay_seconds(self) {
+            return Ok(None);
+        }
+        let is_needed = match self.round_forced_in(head, it.id()).await? {
+            Some(round) => round.0 == open.round,
+            None => {
+                let (opened, expiry) = (
+                    due.saturating_sub(self.round_length()),
+                    Duration::from_millis(it.id().expiry_ms()),
+                );
+                let is_decided = open.round > 1 && expiry <= opened;
+                it.is_ledger_only()
+                    && !is_decided
+                    && expiry <= Duration::from_secs(head.unix_seconds)
+            }
+        };
+        Ok(is_needed.then_some(Round(open.round)))
+    }
+
     async fn offer_close(
         &self,
         sender: &mut Sender<'_>,

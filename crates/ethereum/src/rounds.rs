@@ -1,5 +1,7 @@
 //! Reading rounds and forced slots (U2).
 
+use std::convert::Infallible;
+
 use alloy::sol_types::SolCall;
 use futures::{FutureExt, TryFutureExt, future::BoxFuture};
 use larkspur_api::Refusal;
@@ -234,6 +236,10 @@ impl EthereumNode for Ethereum {
 
     fn force(&self, transaction: Transaction) -> BoxFuture<'_, Result<Position, Refusal>> {
         async move { Ok(self.force_until_final(&transaction).await?) }.boxed()
+    }
+
+    fn close_rounds_for(&self, transaction: Transaction) -> BoxFuture<'_, Infallible> {
+        async move { self.close_for_ever(&transaction).await }.boxed()
     }
 }
 

@@ -242,7 +242,8 @@ async def test_an_attempt_that_members_call_expired_can_still_be_forced(it):
 @pytest.mark.parametrize("sends_on", [True, False])
 async def test_the_outcome_tells_whether_a_refused_order_was_paid(it, sends_on):
     order = it.order(60_000 if sends_on else 500)
-    refused = await it.refusing("token_expired", sends_on, fate=silent).pay(order)
+    unheard = it.refusing("token_expired", sends_on, fate=silent, lookup=silent, deadline_s=2)
+    refused = await unheard.pay(order)
     assert refused.last_refusal.code == "token_expired"
     async with asyncio.timeout(120):
         while isinstance(payment := await it.faulty(never).outcome(order), Unknown):
@@ -251,6 +252,12 @@ async def test_the_outcome_tells_whether_a_refused_order_was_paid(it, sends_on):
         await it.is_paid_once(order, payment)
     else:
         assert payment == Lapsed() and await it.in_log() == []
+
+
+async def test_a_paid_order_is_paid_although_its_submission_is_now_refused_for_good(it):
+    paid = await it.wallet.pay(order := it.order())
+    again = await it.refusing("token_expired", fate=silent).pay(order)
+    await it.is_paid_once(order, paid, again)
 
 
 async def test_the_outcome_needs_only_the_members_or_only_the_ledger(it):

@@ -165,7 +165,17 @@ class Call {
     return signed;
   }
 
-  decide(attempt: Transaction, goal: Goal): Promise<Decision> {
+  async decide(attempt: Transaction, goal: Goal): Promise<Decision> {
+    const decision = await this.#pursue(attempt, goal);
+    const { refusal } = this;
+    if (decision !== "give up" || goal === "ask" || refusal?.retry !== "never") return decision;
+    // An earlier call may have paid it. The caller still needs this refusal, and no later one.
+    const found = await this.#pursue(attempt, "ask");
+    this.refusal = refusal;
+    return found;
+  }
+
+  #pursue(attempt: Transaction, goal: Goal): Promise<Decision> {
     if (goal === "pay") return this.#pay(attempt);
     return this.#firstOf(
       (signal) => (goal === "force" ? this.#force(attempt, signal) : this.#lookUp(attempt, signal)),
@@ -262,7 +272,7 @@ class Call {
     this.refusal = refusal;
     // Only its fate can tell what became of it (O3).
     if (refusal.code === "expired") return undefined;
-    // Nothing changes until the caller has mended its token or its order.
+    // Sending is of no use until the caller has mended its token or its order.
     if (refusal.retry === "never") return "give up";
     await sleep(PAUSE_MS, signal);
     const isTooEarly =

@@ -180,8 +180,10 @@ describe("an order is paid once", { concurrency: 4 }, () => {
 
   story("after a refusal of what a member sends on", async (order) => {
     const submit = async (it) => (await client.submit(it), refused("token_expired"));
-    const { refusal } = expect("unknown", await walletWith({ submit, fate: silent }).pay(order));
+    const unheard = walletWith({ submit, fate: silent, lookup: silent });
+    const { refusal } = expect("unknown", await unheard.pay(order, { timeoutMs: 2_500 }));
     assert.equal(refusal.code, "token_expired");
+    expect("paid", await walletWith({ submit, fate: silent }).pay(order));
     await ledger.waitSettled(order.attemptId(0));
     return Promise.all(
       ["fate", "lookup"].map((gone) => walletWith({ [gone]: silent }).outcome(order)),

@@ -1,6 +1,7 @@
 //! The fate of a transaction whose id the ledger has forgotten.
 
-use larkspur_client::{Error, Fate};
+use larkspur_client::{Error, Fate, Order, Payment, Wallet};
+use larkspur_proof::Height;
 
 use crate::{
     member::Behaviour,
@@ -54,4 +55,19 @@ async fn a_search_that_was_led_to_a_pruned_height_begins_again() {
     _ = client.fate(&sought).await;
     let fate = client.fate(&sought).await;
     assert!(matches!(fate, Ok(Fate::Settled(_))), "{fate:?}");
+}
+
+#[tokio::test]
+async fn a_wallet_says_how_far_its_search_for_an_order_has_come() {
+    let stage = Stage::new(&[Behaviour::Honest; 4]).await;
+    let (key, network) = (stage.fixture.sender.clone(), stage.fixture.committee.network());
+    let order = Order::new(network, key.public(), "k", Chain::START_MS + 10_000, "pay");
+    let wallet = Wallet::new(stage.client().await, key);
+    stage.ledger.has_pruned_ids.set(()).unwrap();
+    stage.ledger.chain.certify(&[]);
+    stage.ledger.chain.certify_after(20_000, &[]);
+    assert_eq!(wallet.searched(&order), None);
+    assert_eq!(wallet.outcome(&order).await.unwrap(), Payment::Lapsed);
+    // As the order has lapsed, its twin stands in for an attempt that is still open.
+    assert_eq!(wallet.searched(&Order { name: "twin".into(), ..order }), Some(Height(2)));
 }

@@ -227,3 +227,18 @@ async fn a_stream_names_the_predecessor_of_a_payload_within_a_raised_limit() {
     let [first, second] = [(); 2].map(|()| stream.sign(&vec![0; 100_000], &stage.fixture.sender));
     assert_eq!(second.after(), Some(*first.id()));
 }
+
+#[tokio::test]
+async fn a_paid_order_is_paid_although_its_submission_is_now_refused_for_good() {
+    let mut stage = stage().await;
+    let order = order(&stage.fixture, 60_000, vec![5]);
+    let first = wallet(&stage.fixture, stage.options.clone()).pay(&order).await.unwrap();
+    assert!(matches!(first, Payment::Paid(_)), "{first:?}");
+    let refusers = Stage::new(&[Behaviour::Refuser(Code::TokenExpired); 4]).await.members;
+    for ((id, member), refuser) in stage.fixture.committee.ids().zip(&stage.members).zip(refusers) {
+        let member = Routes::new(MemberServer::new(member.clone())).into_axum_router();
+        let member = member.route_service("/larkspur.v1.Member/Submit", MemberServer::new(refuser));
+        stage.options.member_urls.insert(id, serve(member.into()).await);
+    }
+    assert_eq!(wallet(&stage.fixture, stage.options.clone()).pay(&order).await.unwrap(), first);
+}

@@ -110,7 +110,8 @@ class Wallet:
             else:
                 async with asyncio.timeout(call.left_s()):
                     attempt = await self._key._complete(draft)
-            if isinstance(found := await call.decide(attempt, goal), Paid):
+            found = await call.decide(attempt, goal) or await call.look_again(attempt, goal)
+            if isinstance(found, Paid):
                 return found
             if found is None:
                 return UnknownPayment(None, call.refusal, call.opens_at_ms(attempt))
@@ -175,6 +176,15 @@ class _Call:
             steps.append(self._force_at(attempt, started_at + patience_s))
         return await self._first_of(*steps)
 
+    async def look_again(self, attempt: Transaction, goal: _Goal) -> Paid | Dead | None:
+        """An earlier call may have paid what is now refused for good."""
+        refusal = self.refusal
+        if goal is _Goal.ASK or not refusal or refusal.retry != Retry.NEVER:
+            return None
+        found = await self.decide(attempt, _Goal.ASK)
+        self.refusal = refusal
+        return found
+
     async def _first_of(self, *steps: _Step) -> Paid | Dead | None:
         """Runs the steps together, until one decides, all have ended, or the call's time is up."""
         tasks = [asyncio.create_task(step) for step in steps]
@@ -223,7 +233,7 @@ class _Call:
             # Only its fate can tell what became of it (O3).
             return False
         if refusal.retry == Retry.NEVER:
-            # Nothing changes until the caller has mended its token or its order.
+            # Sending is of no use until the caller has mended its token or its order.
             raise _GiveUp
         await asyncio.sleep(_PAUSE_S)
         wait_s = self.opens_at_ms(attempt) / 1000 - time.time()

@@ -2,6 +2,7 @@
 
 mod archives;
 mod bare;
+mod closing;
 mod commands;
 mod custody;
 mod denials;
