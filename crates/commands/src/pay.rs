@@ -1,15 +1,18 @@
+mod saved;
+
 use std::{
     path::{Path, PathBuf},
     sync::Arc,
-    time::Duration,
+    time::{Duration, UNIX_EPOCH},
 };
 
 use anyhow::{Context, anyhow};
 use futures::{StreamExt, stream};
-use larkspur_client::{Options, Order, Paid, Payment, Token, Wallet, WalletError};
+use larkspur_client::{Client, Options, Order, Paid, Payment, Token, Wallet, WalletError};
 use larkspur_proof::{Committees, Error, codec::Codec};
 use rayon::prelude::*;
 use serde_json::json;
+use tokio::{sync::Semaphore, time::timeout};
 
 use crate::{
     common::{AccountArgs, Advise, Exit, Failure, Output, Result, TrustArgs, for_client},
@@ -17,6 +20,8 @@ use crate::{
 };
 
 const ORDERS_AT_ONCE: usize = 2_000;
+/// Each takes a few calls to the ledger.
+const SAVED_PROOFS_AT_ONCE: usize = 32;
 
 /// Pay saved orders, each at most once, however often and wherever this runs
 ///
@@ -41,7 +46,7 @@ pub struct Args {
     /// Pay nothing, and only say what has become of them
     #[arg(long, conflicts_with = "force")]
     outcome: bool,
-    /// Leave an order unknown after this long
+    /// Leave an order unknown after this long, unless a search of the log for it is still advancing
     #[arg(long, value_name = "SECONDS", default_value_t = 30)]
     #[arg(value_parser = clap::value_parser!(u32).range(1..))]
     timeout: u32,
@@ -87,18 +92,21 @@ pub async fn run(args: Args, output: Output) -> Result {
         ..Options::default()
     };
     let client = user::connect(&args.committee, options)?;
-    let wallet = Arc::new(Wallet::new(client.clone(), key));
+    let lifetime_ms = client.committees().newest().parameters().max_lifetime_ms;
+    let now_ms = unix_ms();
+    orders.sort_by_cached_key(|(order, file)| urgency(order, file, now_ms, lifetime_ms.into()));
+    let payer = Arc::new(Payer {
+        wallet: Wallet::new(client.clone(), key),
+        client: client.clone(),
+        checks: Semaphore::new(SAVED_PROOFS_AT_ONCE),
+        only_asks: args.outcome,
+        forces: args.force,
+        patience: Duration::from_secs(args.timeout.into()),
+    });
     let (total, mut lapsed, mut unknown, mut failure) = (orders.len(), 0, 0, None);
     let calls = stream::iter(orders).map(|(order, file)| {
-        let wallet = wallet.clone();
-        tokio::spawn(async move {
-            let payment = match (args.outcome, args.force) {
-                (true, _) => wallet.outcome(&order).await,
-                (_, true) => wallet.force(&order).await,
-                _ => wallet.pay(&order).await,
-            };
-            (payment, order, file)
-        })
+        let payer = payer.clone();
+        tokio::spawn(async move { (payer.pay(&order, &file).await, order, file) })
     });
     let mut calls = calls.buffer_unordered(ORDERS_AT_ONCE);
     // Other orders are being paid, so no failure ends this loop.
@@ -122,6 +130,60 @@ pub async fn run(args: Args, output: Output) -> Result {
              again with the same fields and more --tries",
         )),
         None => Ok(()),
+    }
+}
+
+/// Sorts first the orders that have an attempt to send, by its expiry. Any other may only wait for the ledger,
+/// and holds its place among [`ORDERS_AT_ONCE`] for the whole timeout.
+fn urgency(order: &Order, file: &Path, now_ms: u64, lifetime_ms: u64) -> (u8, u64) {
+    let number = now_ms.saturating_sub(order.deadline_ms).div_ceil(order.step_ms.into());
+    let expiry_ms = order.deadline_ms + number * u64::from(order.step_ms);
+    let is_open = number < order.tries.into() && expiry_ms <= now_ms + lifetime_ms;
+    match number {
+        0 => (0, expiry_ms),
+        _ if is_open && !saved::has_proof(file) => (1, expiry_ms),
+        _ => (2, expiry_ms),
+    }
+}
+
+fn unix_ms() -> u64 {
+    UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+}
+
+struct Payer {
+    wallet: Wallet,
+    client: Client,
+    checks: Semaphore,
+    only_asks: bool,
+    forces: bool,
+    patience: Duration,
+}
+
+impl Payer {
+    async fn pay(&self, order: &Order, file: &Path) -> std::result::Result<Payment, WalletError> {
+        let check = async {
+            let _turn = self.checks.acquire().await;
+            saved::paid(&self.client, order, file, unix_ms()).await
+        };
+        if order.deadline_ms < unix_ms()
+            && saved::has_proof(file)
+            && let Ok(Some(paid)) = timeout(self.patience, check).await
+        {
+            return Ok(Payment::Paid(paid));
+        }
+        // A search of the log ends with this process, so the next run could get no further.
+        let mut searched = self.wallet.searched(order);
+        loop {
+            let payment = match (self.only_asks, self.forces) {
+                (true, _) => self.wallet.outcome(order).await?,
+                (_, true) => self.wallet.force(order).await?,
+                _ => self.wallet.pay(order).await?,
+            };
+            let before = std::mem::replace(&mut searched, self.wallet.searched(order));
+            if !matches!(payment, Payment::Unknown { .. }) || searched <= before {
+                return Ok(payment);
+            }
+        }
     }
 }
 
@@ -171,4 +233,28 @@ fn save(paid: &Paid, order: &Path, known: &Committees) -> anyhow::Result<PathBuf
         user::write_transaction(order, &paid.transaction, known)?;
     }
     user::write_proof(order, &paid.proof, known)
+}
+
+#[cfg(test)]
+mod tests {
+    use larkspur_proof::{NetworkId, PublicKey};
+
+    use super::*;
+
+    #[test]
+    fn orders_that_can_be_sent_come_before_late_ones_and_the_soonest_first() {
+        const NOW_MS: u64 = 1_800_000_000_000;
+        let order = |in_s: i64, tries| {
+            let deadline_ms = NOW_MS.saturating_add_signed(in_s * 1_000);
+            Order {
+                tries,
+                ..Order::new(NetworkId([0; 8]), PublicKey([0; 32]), "k", deadline_ms, "")
+            }
+        };
+        let [soon, fresh, second, late, over] =
+            [(5, 1), (120, 24), (-3_590, 24), (-10, 24), (-3_590, 1)].map(|(in_s, tries)| {
+                urgency(&order(in_s, tries), Path::new("none.lkor"), NOW_MS, 300_000)
+            });
+        assert!(soon < fresh && fresh < second && second < late.min(over));
+    }
 }

@@ -1,11 +1,16 @@
-//! What `pay`, `submit --lines` and `receipt` do when a proof's file is taken, damaged or cannot be written.
+//! What commands do with proofs that an earlier run has saved, or that are damaged or cannot be written.
 
 use std::fs;
+
+use larkspur_client::Order;
+use larkspur_proof::codec::Codec;
+use serde_json::json;
 
 use super::{
     commands::{Desk, column},
     unix_ms,
 };
+use crate::stage::until;
 
 const SUBMIT: &str = "submit --lines list.txt --dir out --key me.key";
 
@@ -71,4 +76,44 @@ async fn a_damaged_proof_is_written_again() {
     }
     let names = fs::read_dir(desk.dir.path().join("orders")).unwrap().map(|it| it.unwrap().path());
     assert_eq!(names.filter(|it| it.extension().unwrap() == "old").count(), 3);
+}
+
+#[tokio::test]
+async fn an_expired_orders_saved_proof_needs_no_look_up_by_id() {
+    let desk = Desk::new().await;
+    let order = desk.customer.order(15_000, 1);
+    desk.write("orders/1.lkor", order.to_bytes());
+    desk.write("orders/2.lkor", Order { name: "unpaid".into(), ..order.clone() }.to_bytes());
+    let paid = desk.must("pay orders/1.lkor --key me.key").await;
+    desk.must("settle orders --wait").await;
+    for extension in ["lkpc", "lksp"] {
+        let own = fs::read(desk.dir.path().join(format!("orders/1.{extension}"))).unwrap();
+        desk.write(&format!("orders/2.{extension}"), own);
+    }
+    until("it expires", async || unix_ms() > order.deadline_ms).await;
+    let mut file = desk.customer.stage.cluster.committee().file().clone();
+    file.ledger.url = "http://127.0.0.1:0".into();
+    file.members.iter_mut().for_each(|it| it.url.clone_from(&file.ledger.url));
+    desk.write("cut-off.json", serde_json::to_vec(&file).unwrap());
+    desk.must("epoch fetch --out epochs.lkcp").await;
+    let pay =
+        "pay orders --key me.key --committee cut-off.json --closing-proofs epochs.lkcp --timeout 5";
+    let (code, lines, _) = desk.run(pay).await;
+    assert_eq!((code, column(&lines, "outcome")), (5, vec!["paid".into(), "unknown".into()]));
+    assert_eq!(column(&lines, "id")[1], paid[0]["id"]);
+}
+
+#[tokio::test]
+async fn reanchor_proves_the_other_files_although_one_is_damaged() {
+    let desk = Desk::new().await;
+    desk.write("list.txt", "pay 1\npay 2\n");
+    desk.must(SUBMIT).await;
+    desk.must("receipt out --wait").await;
+    desk.write("out/0.lkpc", "LKPC");
+    let receipt = fs::read_to_string(desk.dir.path().join("out/1.receipt.json")).unwrap();
+    desk.write("out/1.receipt.json", receipt.replace("pay 1", "pay 9"));
+    let (code, lines, _) = desk.run("reanchor out --out new").await;
+    let expected = json!({ "reanchored": 3, "unproved": ["out/0.lkpc", "out/1.receipt.json"] });
+    assert_eq!((code, lines), (5, vec![expected]));
+    desk.must("verify new/1.lksp new/2.lksp new/2.receipt.json").await;
 }
