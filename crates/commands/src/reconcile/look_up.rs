@@ -30,7 +30,14 @@ pub async fn look_up(client: &Client, listed: &Listed) -> Result<Finding> {
         if inclusion.as_ref().is_some_and(|it| it.position() == *position) {
             continue;
         }
-        let saved = user::read_proof(path, client).await?;
+        let saved = user::decode_proof(path, user::read_unwrapped(path)?)?;
+        user::learn_epoch_of(&saved, client).await?;
+        match client.verify_inclusion(&saved).await {
+            // A retired key has signed it, and the ledger cannot confirm it.
+            Err(error) if matches!(error.code(), Some(Code::NotFound | Code::Pruned)) => continue,
+            Err(Error::FalseProof(flaw)) => return Err(user::invalid(path, &flaw)),
+            verified => _ = verified.map_err(user::explain)?,
+        }
         if inclusion.is_none() && absence.is_none() {
             inclusion = by_position(client, &saved).await?;
         }
