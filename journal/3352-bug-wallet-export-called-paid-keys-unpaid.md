@@ -18,4 +18,4 @@ Now such a line is `unknown` if it has quotes, padding, an outer separator or an
 
 **Cost.** A new key that differs from an old one only in case or punctuation is `unknown`, and its owner must decide. A wallet that could keep no note needs `--newest`.
 
-**Left.** A snapshot that takes the note back too still passes for the original.
+**Left.** A snapshot that takes the note back too still passes for the original, as `known_issue_export_trusts_a_snapshot_of_the_whole_machine` shows. Only a search of the log could tell, and we have not built one.

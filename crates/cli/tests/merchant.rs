@@ -723,6 +723,19 @@ fn a_closing_proof_passes_for_no_payment_and_is_valid_only_if_it_was_checked() {
 }
 
 #[test]
+#[should_panic(expected = "a true proof is called invalid")]
+fn known_issue_verify_exits_as_for_a_forgery_if_it_lacks_closing_proofs() {
+    let shop = Shop::new();
+    let (next, mut log) = (shop.fixture.successor(4..8, |_| {}), shop.fixture.log());
+    let closing = ClosingProof::of(&log.close(2, &next)).unwrap();
+    shop.write("epochs.lkcp", closing.to_bytes());
+    let batch = log.append(3, vec![next.transaction(0, 9)]);
+    shop.write("later", batch.preconfirmation(0).unwrap().to_bytes());
+    assert_eq!(shop.run("verify later --closing-proofs epochs.lkcp").0, 0);
+    assert_ne!(shop.run("verify later").0, 3, "a true proof is called invalid");
+}
+
+#[test]
 fn a_command_that_dies_while_it_writes_leaves_no_file_under_that_name() {
     let shop = Shop::new();
     for command in ["submit pay --sign-only --out order.lktx", "sender-key me.key"] {

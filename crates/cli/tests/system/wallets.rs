@@ -1,6 +1,7 @@
 //! The Rust SDK's wallet. The log says how often each order was paid.
 
 mod commands;
+mod known_issues;
 mod saving;
 
 use std::{env, fs, time::Duration};

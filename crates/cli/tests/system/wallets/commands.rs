@@ -264,8 +264,8 @@ fn export_never_takes_damage_for_an_unpaid_key() {
     }
 }
 
-#[test]
-fn export_knows_a_directory_that_is_where_it_was_made() {
+/// Makes `4e01fe61-python` look as if it had been made where it now is, and drops its open attempt.
+fn wallet_in_place() -> TempDir {
     let dir = released_wallets();
     let script = "rm 626567756e.*; echo $(cut -d' ' -f1,2 identity | head -1) \
                   $(stat -c %i .)-$(stat -c %i-%.3W tally | tr -d .) | sed 's/-0000$/-0/' > line; \
@@ -274,6 +274,27 @@ fn export_knows_a_directory_that_is_where_it_was_made() {
     assert!(
         Command::new("sh").args(["-c", script]).current_dir(wallet).status().unwrap().success()
     );
+    dir
+}
+
+#[test]
+#[should_panic(expected = "a paid key is unpaid")]
+fn known_issue_export_trusts_a_snapshot_of_the_whole_machine() {
+    let dir = wallet_in_place();
+    // The directory and its note are both from before "after the copy" was paid.
+    let script = "rm 61667465722074686520636f7079.*; truncate -s -1 tally; mkdir -p ../larkspur/wallets; \
+                  cp tally ../larkspur/wallets/$(head -c 32 identity); echo after the copy > ../keys";
+    let wallet = dir.path().join("4e01fe61-python");
+    assert!(
+        Command::new("sh").args(["-c", script]).current_dir(wallet).status().unwrap().success()
+    );
+    let (_, lines, _) = run(dir.path(), None, "wallet export 4e01fe61-python --keys keys");
+    assert!(!as_told(&lines).contains(&"after the copy\tunpaid".into()), "a paid key is unpaid");
+}
+
+#[test]
+fn export_knows_a_directory_that_is_where_it_was_made() {
+    let dir = wallet_in_place();
     fs::write(dir.path().join("keys"), "never used").unwrap();
     let export = || run(dir.path(), None, "wallet export 4e01fe61-python --keys keys");
     let read = |name| fs::read(dir.path().join("4e01fe61-python").join(name)).unwrap();
