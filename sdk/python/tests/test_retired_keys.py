@@ -82,6 +82,9 @@ async def test_an_online_check_takes_from_a_retired_key_only_what_the_ledger_con
         ):
             assert all(await unaware.reanchor([later.encoded]))
 
+        cut_short, whole = await payer.reanchor([true[:99], true])
+        assert (cut_short, whole.id) == (None, held.id)
+
         status = LedgerStatus(final_round=forged_round(leaked, first, 1, unpaid.id))
         by_a_thief = patch.object(running, "_call_ledger", AsyncMock(return_value=status))
         with by_a_thief, pytest.raises(Refusal, match="catching_up"):

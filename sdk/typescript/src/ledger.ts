@@ -394,8 +394,8 @@ export class Ledger {
 
   /**
    * A settlement proof under the ledger's present key, for each `.lksp` or `.lkpc` file. It is
-   * `undefined` for one that the ledger does not prove: a forged one, or one that has not settled yet.
-   * The old files need not verify against the pinned committee.
+   * `undefined` for one that the ledger does not prove: a forged or damaged one, or one that has not
+   * settled yet. The old files need not verify against the pinned committee.
    */
   async reanchor(
     old: readonly Uint8Array[],
@@ -406,7 +406,7 @@ export class Ledger {
     const claims = old.map(claimOf);
     await this.#refreshIfDue("second", options);
     const proofs = new Map<Placed, LedgerProof | undefined>();
-    const possible = claims.filter(({ certified }) => certified.header.height > 0n);
+    const possible = claims.filter((it): it is Placed => !!it && it.certified.header.height > 0n);
     const joiner = (round: FinalRound, body: Json) => reanchorer(this.committees, round, body);
     for await (const page of this.#joinByHeight(possible, joiner, options)) {
       for (const [each, proof] of page) proofs.set(each, proof);
@@ -414,7 +414,7 @@ export class Ledger {
     for (const each of possible) {
       if (!proofs.get(each)) proofs.set(each, await this.#settledInPlace(each, options));
     }
-    return claims.map((each) => proofs.get(each));
+    return claims.map((each) => each && proofs.get(each));
   }
 
   /** The proof of the same id and position, which a restart may have kept (Z9). `claim` may be forged. */

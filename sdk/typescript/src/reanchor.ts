@@ -14,12 +14,18 @@ import {
   type Placed,
 } from "./proof/settlement.js";
 
-/** What a `.lksp` or `.lkpc` file says, unverified. */
-export function claimOf(file: Uint8Array): Placed {
+/** What a `.lksp` or `.lkpc` file says, unverified. A damaged one must not cost the others. */
+export function claimOf(file: Uint8Array): Placed | undefined {
   expectBytes(file, "each proof");
-  if (new TextDecoder().decode(file.subarray(0, 4)) !== "LKSP") return decodePreconfirmation(file);
-  const { header, inclusion } = decodeSettlementProof(file);
-  return { certified: { header }, inclusion };
+  try {
+    if (new TextDecoder().decode(file.subarray(0, 4)) !== "LKSP")
+      return decodePreconfirmation(file);
+    const { header, inclusion } = decodeSettlementProof(file);
+    return { certified: { header }, inclusion };
+  } catch (error) {
+    if (error instanceof ProofError) return undefined;
+    throw error;
+  }
 }
 
 /** Whether its path leads to its own header. */

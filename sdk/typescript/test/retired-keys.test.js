@@ -83,6 +83,14 @@ test("a client that outlives the retirement of the ledger's key", async (t) => {
     assert.deepEqual(positions, [held.position, later.position, later.position]);
   });
 
+  await t.test("re-anchors the others if one file is cut short", async () => {
+    const proofs = await anchoring.reanchor([old.bytes.subarray(0, 99), old.bytes]);
+    assert.deepEqual(
+      proofs.map((it) => it?.id),
+      [undefined, held.id],
+    );
+  });
+
   await t.test("takes no round under that key from the ledger's URL", async (t) => {
     const [url] = (await serve(t, answers({ settled: { final_round: base64(round(1)) } }))).urls;
     const misled = new sdk.Ledger(anchoring.committees, url);

@@ -17,14 +17,16 @@ from ._ledger import FinalRound, SettlementProof
 HeaderPaths = Callable[[list[int]], Awaitable[tuple[FinalRound, list[Path]] | None]]
 
 
-def claim_of(proof: bytes) -> tuple[Header, EntryProof]:
-    """What a `.lksp` or `.lkpc` file says, unverified."""
+def claim_of(proof: bytes) -> tuple[Header, EntryProof] | None:
+    """What a `.lksp` or `.lkpc` file says, unverified. A damaged one must not cost the others."""
     expect(proof, bytes | bytearray, "each proof", "bytes")
-    if proof.startswith(b"LKSP"):
-        settled = decode(proof, SettlementProof.read)
-        return settled.header, settled.slot
-    held = decode(proof, Preconfirmation.read)
-    return held.certified.header, held.slot
+    with suppress(Invalid):
+        if proof.startswith(b"LKSP"):
+            settled = decode(proof, SettlementProof.read)
+            return settled.header, settled.slot
+        held = decode(proof, Preconfirmation.read)
+        return held.certified.header, held.slot
+    return None
 
 
 async def reanchor(

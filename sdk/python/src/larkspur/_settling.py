@@ -151,10 +151,11 @@ class Settling(LedgerCalls):
     async def reanchor(self, old: Sequence[bytes]) -> list[SettlementProof | None]:
         """A settlement proof under the ledger's present key, for each `.lksp` or `.lkpc` file.
 
-        It is None for one that the ledger does not prove: a forged one, or one that has not settled
-        yet. The old files need not verify against the pinned committee.
+        It is None for one that the ledger does not prove: a forged or damaged one, or one that has
+        not settled yet. The old files need not verify against the pinned committee.
         """
-        claims = [claim_of(each) for each in old]
+        read = [claim_of(each) for each in old]
+        claims = [claim for claim in read if claim]
         await self.refresh_committees()
         proofs = await reanchor(
             claims,
@@ -162,7 +163,8 @@ class Settling(LedgerCalls):
             self._check_settled,
         )
         pairs = zip(proofs, claims, strict=True)
-        return [proof or await self._settled_in_place(*claim) for proof, claim in pairs]
+        found = iter([proof or await self._settled_in_place(*claim) for proof, claim in pairs])
+        return [next(found) if claim else None for claim in read]
 
     async def _check_settled(self, header: Header) -> None:
         """For a header that a path has proved. Its epoch may have begun since the last refresh."""
