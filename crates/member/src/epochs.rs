@@ -1,6 +1,8 @@
 //! The committees that a member knows of. It keeps their closing proofs, and asks for those that it
 //! has missed.
 
+#[cfg(test)]
+mod known_issues;
 mod own_log;
 mod rivals;
 
