@@ -13,5 +13,5 @@ The operators' signal must now reach a quorum of members, where 2f did. The runb
 
 **Tests.** `f_byzantine_members_and_f_that_were_cut_off_do_not_inform_an_old_disk` was the known issue.
 
-Thirteen tests had a restarted member join by two peers of three with no ledger. Each is kept as it was, and is now expected to fail, under the known issue of members that wait for the ledger. Each also runs with a ledger that answers, or with one more signal, so that what it was written for is still checked.
+Fourteen tests had a restarted member join by two peers of three with no ledger. Each is kept as it was, and is now expected to fail, under the known issue of members that wait for the ledger. Each also runs with a ledger that answers, a third peer that answers, or one more signal, so that what it was written for is still checked.
 The three stories of `play` in `old_disks.rs` would have ended early and passed, so they run both ways too.
