@@ -9,8 +9,8 @@ use larkspur_api::{
 };
 use larkspur_proof::{
     CertificateKind, Claim, ClaimedEntry, Committee, Committees, Digest, Evidence, FinalRound,
-    ForcedProof, ForcedReceipt, Header, Height, Position, Preconfirmation, RoundHeader,
-    SettlementProof, TxId, codec::Codec,
+    ForcedProof, ForcedReceipt, Header, Height, LedgerSignature, Position, Preconfirmation,
+    RoundHeader, SettlementProof, TxId, codec::Codec,
 };
 
 use crate::{
@@ -100,6 +100,14 @@ impl Inclusion {
             Self::Certified(_) | Self::Posted(_) | Self::Accepted(_) => None,
             Self::SettledAhead(proof) => Some(&proof.round),
             Self::Settled(proof) => Some(&proof.round),
+        }
+    }
+
+    /// The ledger's signature. A pre-confirmation has none.
+    pub(crate) fn ledger_signature(&self) -> Option<&LedgerSignature> {
+        match self {
+            Self::Accepted(receipt) => Some(&receipt.signature),
+            _ => self.round().map(|round| &round.signature),
         }
     }
 
@@ -317,8 +325,22 @@ impl Client {
 
     /// The same pre-confirmation with a final certificate, from any member, or else from the
     /// ledger. That usually exists a few tens of milliseconds after the early one. Like the other
-    /// waits, this has no deadline of its own.
+    /// waits, this has no deadline of its own, and presents it to a restart. If that keeps its
+    /// position, the result has another header.
     pub async fn upgrade(&self, early: &Preconfirmation) -> Result<Preconfirmation, Error> {
+        let upgrading = async {
+            match self.upgrade_unchanged(early).await {
+                Err(error @ Error::Contradiction(_)) => self.in_a_bridge(early).await.ok_or(error),
+                upgraded => upgraded,
+            }
+        };
+        tokio::select! {
+            upgraded = upgrading => upgraded,
+            never = self.mind_restarts(Some(early)) => match never {},
+        }
+    }
+
+    async fn upgrade_unchanged(&self, early: &Preconfirmation) -> Result<Preconfirmation, Error> {
         let early = self.verify_or_refute(early).await?;
         let mut pause = FIRST_UPGRADE_PAUSE;
         while early.kind() == CertificateKind::Early {
@@ -453,7 +475,8 @@ impl Client {
         if let Some(header) = inclusion.header() {
             self.catch_up_with_ledger(header).await?;
         }
-        let position = self.verify_inclusion(&inclusion).await?;
+        let position = self.verify_as_dated(&inclusion).await?;
+        inclusion.ledger_signature().map_or(Ok(()), |it| self.require_present_key(it))?;
         if key.matches(inclusion.id(), position) {
             Ok(Some(inclusion))
         } else {

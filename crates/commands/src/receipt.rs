@@ -15,8 +15,8 @@ use tokio::time::timeout;
 
 use crate::{
     common::{Advise, Exit, Failure, Output, Result, TrustArgs, once_caught_up},
-    settle,
-    user::{self, Document, OutArgs, Promise, Settlement},
+    present, settle,
+    user::{self, Document, Old, OutArgs, Promise, Settlement},
 };
 
 /// For finding the round that settled it. After that, the receipt names the proof's own.
@@ -72,7 +72,8 @@ pub async fn run(args: Args, output: Output) -> Result {
             (proof, None)
         }
         None => {
-            let proof = args.fetch(&client, &transaction, held, output).await?;
+            let fetch = args.fetch(&client, &transaction, held, output);
+            let proof = present::with_predecessors(file, &client, fetch).await?;
             let round = first_round(&client, &proof).await;
             (proof, round)
         }
@@ -140,7 +141,7 @@ impl Args {
             if self.proof.is_none() {
                 user::learn_epoch_of(&inclusion, client).await?;
             }
-            user::verify_proof(path, &inclusion, client).await?;
+            user::verify_held(path, &inclusion, client).await?;
         }
         Ok((transaction, held))
     }
@@ -202,6 +203,8 @@ impl Args {
                 }
                 match client.fate(transaction).await? {
                     Fate::Settled(it) if matches!(*it, Inclusion::Settled(_)) => Ok(Some(*it)),
+                    // The wait tells that it is dead, or finds its exact position.
+                    _ if self.wait => Ok(None),
                     _ => Err(error),
                 }
             }
@@ -231,9 +234,20 @@ impl Writer<'_> {
         let round = round.clone().unwrap_or_else(|| proof.round.clone());
         let settlement = Settlement { transaction, proof, round };
         settlement.verify(file, self.client, None).await?;
-        let (text, id) = (settlement.receipt().to_text()?, settlement.proof.id.to_string());
-        let path = file.with_extension("receipt.json");
-        Ok(user::write_unless_taken(&path, text.as_bytes(), id.as_bytes())?)
+        let (text, path) = (settlement.receipt().to_text()?, file.with_extension("receipt.json"));
+        let old = match self.verified(&path).await {
+            Some(old) if old.proof.id == settlement.proof.id => Old::AsGood,
+            Some(_) => Old::Foreign,
+            None => Old::Unusable,
+        };
+        Ok(user::write_again(&path, text.as_bytes(), |_| old)?)
+    }
+
+    /// What the receipt at `path` rests on, if there is one that verifies.
+    async fn verified(&self, path: &Path) -> Option<Settlement> {
+        let Document::Receipt(receipt) = Document::read(path).ok()? else { return None };
+        let settlement = receipt.decode(path).ok()?;
+        settlement.verify(path, self.client, None).await.ok().map(|()| settlement)
     }
 }
 

@@ -4,8 +4,8 @@
 import { expectBytes } from "./arguments.js";
 import { binary, type Json } from "./http.js";
 import type { Committees } from "./proof/epochs.js";
-import { ensure, ProofError } from "./proof/error.js";
-import { decodePreconfirmation } from "./proof/preconfirmation.js";
+import { ProofError } from "./proof/error.js";
+import { checkInclusion, decodePreconfirmation } from "./proof/preconfirmation.js";
 import {
   decodeSettlementProof,
   type FinalRound,
@@ -22,20 +22,30 @@ export function claimOf(file: Uint8Array): Placed {
   return { certified: { header }, inclusion };
 }
 
+/** Whether its path leads to its own header. */
+export function isInItsBatch({ certified: { header }, inclusion }: Placed): boolean {
+  try {
+    checkInclusion(inclusion, header.count, header.entriesRoot);
+    return true;
+  } catch (error) {
+    if (error instanceof ProofError) return false;
+    throw error;
+  }
+}
+
 /** Gives the new proof of each claim that a path proves. `round` is that of `body`, verified. */
 export function reanchorer(
   committees: Committees,
   round: FinalRound,
   body: Json,
 ): (claims: readonly Placed[], headerPath: Uint8Array) => (LedgerProof | undefined)[] {
-  const isPresent = !committees.newest.hasRetiredSigner(round.signature);
-  ensure(isPresent, "retired_key", "the server's round is signed by a retired key");
   const encoded = binary(body, "final_round");
   const join = (claim: Placed, headerPath: Uint8Array) => {
     try {
       return joinSettlement(committees, round, { round: encoded, headerPath }, [claim])[0];
     } catch (error) {
-      if (error instanceof ProofError) return undefined;
+      // The path has proved the header by then, so an unknown epoch is a true one.
+      if (error instanceof ProofError && !error.mayNeedClosingProofs) return undefined;
       throw error;
     }
   };

@@ -15,6 +15,7 @@ use tokio::{
 
 use super::{
     index::{Index, Matches},
+    present::SettledHeight,
     tables::IndexError,
     vouchers::Window,
 };
@@ -40,6 +41,7 @@ pub struct Keeper {
     failure: watch::Sender<Option<IndexError>>,
     fresh: Mutex<VecDeque<Batch>>,
     height: watch::Sender<Height>,
+    pub(super) settled_height: SettledHeight,
 }
 
 impl Keeper {
@@ -79,7 +81,7 @@ impl Keeper {
 
 /// Why the index did not advance.
 enum Stop {
-    /// A batch awaits repair, or cannot be read now.
+    /// A batch awaits repair or cannot be read now, or the disk is full (W32).
     Log,
     Index(IndexError),
 }
@@ -165,6 +167,9 @@ impl Shared {
 
     /// Adds some stored batches. The entries before `pruned` have been deleted from the index.
     fn extend_index(&self, index: &Index, pruned: &mut u64) -> Result<(), Stop> {
+        if self.reader.room() <= larkspur_store::Room::Full {
+            return Err(Stop::Log);
+        }
         let Some(kept) = self.reader.heights() else { return Ok(()) };
         let next =
             index.extent().map_or(Height(0), |(_, last)| last.height.next()).max(*kept.start());
