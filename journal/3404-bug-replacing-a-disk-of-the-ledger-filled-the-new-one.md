@@ -10,6 +10,6 @@
 
 The report suggested waiting at the minimum itself. But a ledger that is short has a source that is below its minimum too, and a new disk of the same size could then never be filled.
 
-**What it cost.** A restart during the copy reads `recent/` once. A new disk that 0.3.0 has already filled has no trees to give up, so the start says that `recent` may be deleted while the other directory is whole.
+**What it cost.** A restart during the copy reads `recent/` once. On a new disk that 0.3.0 has already filled, the ledger says that `recent` may be deleted while the other directory is whole.
 
 **The tests.** `unsettled_batches_take_room_only_once_on_a_new_disk` and `a_restart_does_not_copy_the_unsettled_batches_again`.

@@ -13,9 +13,11 @@ use larkspur_chain::{Record, Source, Write};
 use rustix::fs::FallocateFlags;
 
 use crate::{
+    block_file::{BlockFile, file_bytes},
     directory::{Directory, Kind},
     error::Error,
     reader::Reader,
+    safety::LogPosition,
 };
 
 /// An empty file, with blocks allocated beyond its end. So nothing writes it, and a copy takes no room.
@@ -164,7 +166,22 @@ impl Directory {
         }
     }
 
-    /// See [`Reader::spend_reserve`]. A disk that an earlier release has filled has only trees to give.
+    /// A write that met the last block has left a part of its frame after `log_end`. That may be all the
+    /// room that a start can get, so it is cut off without the usual copy (W16) if that would not fit.
+    pub fn cut_end_if_full(&self, log_end: LogPosition) -> Result<(), Error> {
+        let path = self.numbered(Kind::Log, log_end.file);
+        if !self.is_nearly_full() || log_end.offset == 0 || file_bytes(&path)? <= log_end.offset {
+            return Ok(());
+        }
+        let torn_bytes = BlockFile::to_read(path.clone())?.read_used(log_end.offset)?.len() as u64;
+        if self.own_free_bytes()? >= torn_bytes + SLACK_BYTES {
+            return Ok(());
+        }
+        tracing::warn!(file = %path.display(), torn_bytes, "the disk is full: dropping an unfinished write");
+        BlockFile::to_write(path)?.truncate(log_end.offset)
+    }
+
+    /// See [`Reader::spend_reserve`]. A disk that an earlier release has filled has none.
     fn spend_reserve(&self) {
         self.delete_trees_while(|| self.is_nearly_full());
         for place in self.both() {

@@ -238,7 +238,7 @@ impl Filler {
         let bytes = group.iter().map(|batch| batch.data_bytes() as u64).sum();
         let fits =
             group.is_empty() || self.stores.0[self.behind].reader.make_room(bytes) > Room::Full;
-        if fits { Ok(()) } else { Err(larkspur_store::Error::Full(self.dir.clone()).into()) }
+        if fits { Ok(()) } else { Err(DiskError::NoRoomToCopy(self.dir.clone())) }
     }
 
     fn indexed(&self, group: Vec<Batch>) -> Vec<Batch> {

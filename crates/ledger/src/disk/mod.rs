@@ -137,6 +137,12 @@ pub enum DiskError {
          `{LOST_MARK}` in either directory"
     )]
     LastCopy(PathBuf, String),
+    /// A directory that is being filled waits for room (W32).
+    #[error(
+        "the disk of {0} is full: grow it. If an earlier release has filled it, it is safe to stop \
+         the ledger and delete `recent` there, while the other directory is whole"
+    )]
+    NoRoomToCopy(PathBuf),
     /// The ledger was shown its own signature on something that the directory does not have (G22).
     #[error("{0} is out of date: the ledger has signed {1}, which this directory does not have")]
     OutOfDate(PathBuf, String),

@@ -2,14 +2,16 @@
 
 use std::{fs, path::Path};
 
-use larkspur_chain::IdIndex;
+use larkspur_chain::{IdIndex, Record, Source};
 use larkspur_proof::{Batch, Height};
 use larkspur_store::{
     OpenError, Options, ProvedEntry, Room, Store, Trees,
     fixtures::{fill, small_disk},
 };
 
-use crate::support::{CHAIN, Disk, FIXTURE, append, options, wait_until};
+use crate::support::{
+    CHAIN, Disk, FIXTURE, append, certificate, options, transaction, uncertified, wait_until, write,
+};
 
 const MINIMUM: u64 = 16 << 20;
 
@@ -49,7 +51,7 @@ fn a_store_starts_and_prunes_on_a_disk_that_is_at_its_last_block() {
 
     fs::remove_file(disk.join("ballast")).unwrap();
     assert_eq!(store.reader.room(), Room::Ample);
-    store.writer.commit(&crate::support::write(Vec::new())).unwrap();
+    store.writer.commit(&write(Vec::new())).unwrap();
 }
 
 /// No release up to 0.3.0 kept a reserve.
@@ -58,7 +60,7 @@ fn a_full_disk_without_a_reserve_gives_up_its_trees_or_says_what_may_be_deleted(
     let Some(disk) = small_disk("size=8m") else { return };
     let (dir, mut store) = (disk.join("data"), open(&disk.join("data"), 0).unwrap());
     let mut log = FIXTURE.log();
-    let transactions = (0..4_000).map(|salt| crate::support::transaction(salt, 1_000));
+    let transactions = (0..4_000).map(|salt| transaction(salt, 1_000));
     let batches = [log.append(1, transactions.collect())];
     append(&mut store, &batches);
     Trees::new(&store.reader).add(&batches[0]).unwrap();
@@ -75,6 +77,22 @@ fn a_full_disk_without_a_reserve_gives_up_its_trees_or_says_what_may_be_deleted(
     );
     fs::remove_file(disk.join("ballast")).unwrap();
     assert_has(&open(&dir, MINIMUM).unwrap(), &batches);
+}
+
+#[test]
+fn a_disk_that_the_log_itself_has_filled_starts_without_a_reserve_or_trees() {
+    let Some(disk) = small_disk("size=6m") else { return };
+    let (dir, mut log) = (disk.join("data"), FIXTURE.log());
+    let large = |ms| log.append(ms, (0..9_000).map(|salt| transaction(salt, ms * 1_000)).collect());
+    let (batches, mut store) = (Vec::from_iter((1..=3).map(large)), open(&dir, 0).unwrap());
+    let commit = |batch: &&Batch| {
+        let records = vec![Record::Batch(uncertified(batch), Source::Inline), certificate(batch)];
+        store.writer.commit(&write(records)).is_ok()
+    };
+    let committed = batches.iter().take_while(commit).count();
+    assert!((1..3).contains(&committed), "{committed}");
+    drop(store);
+    assert_has(&open(&dir, MINIMUM).unwrap(), &batches[..committed]);
 }
 
 #[test]
