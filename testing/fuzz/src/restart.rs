@@ -8,7 +8,8 @@ use larkspur_proof::{
     codec::Codec,
     fixtures::Fixture,
     restart::{
-        Approval, MemberShares, Notice, Presentation, Presentations, RestartPlan, Seal, Survivors,
+        Approval, Attestation, MemberShares, Notice, Presentation, Presentations, RestartPlan,
+        Seal, Survivors,
     },
 };
 
@@ -24,7 +25,9 @@ static NEXT: LazyLock<Fixture> = LazyLock::new(|| SAMPLE.fixture.successor(4..8,
 /// The only plan that has been approved.
 static PLAN: LazyLock<RestartPlan> = LazyLock::new(|| {
     let window = (committee().parameters().max_lifetime_ms.into(), 2);
-    RestartPlan::new(committee(), (NEXT.json().into(), survivors().batches), window, START_MS)
+    let Survivors { batches, attestations } = survivors();
+    RestartPlan::new(committee(), (NEXT.json().into(), batches), window, START_MS)
+        .with_attestations(attestations)
 });
 
 static APPROVALS: LazyLock<Vec<Approval>> = LazyLock::new(|| {
@@ -49,7 +52,12 @@ static SEALED: LazyLock<(Seal, MemberShares)> = LazyLock::new(|| {
 });
 
 fn survivors() -> Survivors {
-    Survivors { batches: partial_batches()[2..3].iter().map(|it| it.to_bytes().into()).collect() }
+    let batches = partial_batches()[2..3].iter().map(|it| it.to_bytes().into()).collect();
+    let signed = vec![SAMPLE.batches[2].header().digest()];
+    Survivors {
+        batches,
+        attestations: vec![Attestation::new(signed, &SAMPLE.fixture.identities[0])],
+    }
 }
 
 fn all_decode(batches: &[bytes::Bytes]) -> bool {
@@ -58,7 +66,12 @@ fn all_decode(batches: &[bytes::Bytes]) -> bool {
 
 pub const SURVIVORS: Target = Target {
     name: "restart_survivors",
-    seeds: || vec![survivors().to_bytes()],
+    seeds: || {
+        vec![
+            survivors().to_bytes(),
+            Survivors { attestations: Vec::new(), ..survivors() }.to_bytes(),
+        ]
+    },
     run: |input| canonical::<Survivors>(input).is_some_and(|it| all_decode(&it.batches)),
 };
 
