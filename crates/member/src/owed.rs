@@ -7,7 +7,7 @@ use larkspur_api::budget::Budget;
 use larkspur_archive::Custody;
 use larkspur_base::{BaseLedger, WholeBatches};
 use larkspur_proof::{Committee, Height, MemberId};
-use larkspur_store::Completer;
+use larkspur_store::{Completer, Room};
 use tokio::{sync::watch, task::spawn_blocking, time::sleep};
 
 use crate::Status;
@@ -70,9 +70,21 @@ impl Debtor {
         let (log, mut custody) = (self.whole.log(), self.custody.clone());
         loop {
             let settled = self.ledger.kept_round().map_or(Height(0), |it| it.header.settled_height);
-            if log.last_owed_below(settled.next()).is_some() {
-                let kept = custody.check(&self.committee, self.me).await;
-                log.discharge(Height(0)..=kept.of_settled(settled));
+            let first_settled = || log.first_owed().filter(|&first| first <= settled);
+            if let Some(first) = first_settled() {
+                // A check reads the archived batches, which is wasted once all have been fetched.
+                let all_fetched = async {
+                    while first_settled().is_some() {
+                        sleep(LOOK_INTERVAL).await;
+                    }
+                };
+                custody.begin_at(first);
+                tokio::select! {
+                    kept = custody.check(&self.committee, self.me) => {
+                        log.discharge(Height(0)..=kept.of_settled(settled));
+                    }
+                    () = all_fetched => {}
+                }
                 sleep(RETRY_INTERVAL).await;
             }
             sleep(LOOK_INTERVAL).await;
@@ -101,7 +113,9 @@ impl Debtor {
         let (mut open, mut below, mut at_once) =
             (FuturesUnordered::new(), Height(u64::MAX), LEAST_AT_ONCE);
         loop {
+            // W32: what is fetched while the disk is short could not be stored.
             while open.len() < at_once
+                && self.whole.log().room() > Room::Short
                 && let Some(height) = self.whole.log().last_owed_below(below)
             {
                 open.push(self.fetch(height));

@@ -42,6 +42,10 @@ for (const client of [ledger, new Ledger(committee)]) {
   const proofs = await client.settle([waited, presented]);
   assert.ok([waited, presented].every((it, nth) => it.position.equals(proofs[nth].position)));
   await assert.rejects(client.waitHonoured(left), SafetyViolation);
+  const upgraded = await client.upgrade(presented);
+  assert.ok(verifyPreconfirmation(committee, upgraded.bytes).position.equals(presented.position));
+  const [anchored, none] = await client.reanchor([presented.bytes, left.bytes]);
+  assert.ok(anchored.position.equals(presented.position) && !none);
 }
 """
 
@@ -118,6 +122,9 @@ async def lose_the_disks(dev, client):
         await pay()
         await asyncio.sleep(0.05)
     held = [await pay() for _ in range(5)]
+    stream = client.stream(KEY)
+    for payload in (b"cancel", b"place"):
+        held.append((await (await stream.send(stream.sign(payload)))).preconfirmation)
     for number, pid in enumerate(dev.pids[:4]):
         os.kill(pid, signal.SIGKILL)
         await asyncio.sleep(0.1)
@@ -127,7 +134,7 @@ async def lose_the_disks(dev, client):
 
 
 async def restart(dev, client, stack):
-    left, waited, presented, *theirs = await lose_the_disks(dev, client)
+    left, waited, presented, *theirs, cancel, place = await lose_the_disks(dev, client)
     files = [dev.dir / f"{number}.lkpc" for number in range(3)]
     for file, held in zip(files, [*theirs, left], strict=True):
         file.write_bytes(held.encoded)
@@ -143,6 +150,7 @@ async def restart(dev, client, stack):
     )
     stack.callback(lambda: typescript.returncode is None and typescript.kill())
     waiting, operators = asyncio.create_task(client.wait_settled(waited)), Operators(dev)
+    waiting_in_stream = asyncio.create_task(client.wait_settled(place))
 
     assert await client.restart_windows() == []
     await operators.announce()
@@ -155,6 +163,8 @@ async def restart(dev, client, stack):
 
     proof = await waiting
     assert proof.position == waited.position and proof.header != waited.certified.header
+    assert (await waiting_in_stream).position == place.position
+    assert [proof.position for proof in await client.settle([cancel])] == [cancel.position]
     assert await client.restart_windows() == []
     # The new members refuse until they have caught up.
     while True:
@@ -168,5 +178,9 @@ async def restart(dev, client, stack):
         assert [proof.position for proof in proofs] == [waited.position, presented.position]
         with pytest.raises(SafetyViolation):
             await each.settle([left])
+        upgraded = await each.upgrade(presented)
+        assert upgraded.position == presented.position and upgraded.kind == "final"
+        anchored, none = await each.reanchor([presented.encoded, left.encoded])
+        assert (anchored.position, none) == (presented.position, None)
     _, said = await typescript.communicate()
     assert typescript.returncode == 0 and b"is being restarted" in said, said.decode()

@@ -2,6 +2,7 @@
 
 mod applications;
 mod archive;
+mod archive_last_copies;
 mod archive_losses;
 mod archive_recovery;
 mod archive_start;
@@ -22,5 +23,6 @@ mod settled_history;
 mod short_searches;
 mod silent_calls;
 mod sources;
+mod space;
 mod stage;
 mod wallets;

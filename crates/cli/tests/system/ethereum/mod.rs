@@ -14,6 +14,7 @@ mod node;
 mod posting;
 mod providers;
 mod resending;
+mod rot;
 
 use std::time::Duration;
 
