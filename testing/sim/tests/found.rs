@@ -38,6 +38,7 @@ fn base(seed: u64, max_lifetime_ms: u32) -> Scenario {
             linger_ms: 4,
             term_ms: 300,
             silence_ms: 300,
+            spare_checkers: Some(0),
             ..Tuning::default()
         },
         skew_ms: 20,

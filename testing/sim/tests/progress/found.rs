@@ -88,6 +88,17 @@ fn known_issue_a_short_timeout_on_slow_links_recovers_beyond_the_bound() {
     }
 }
 
+/// The same without spare checkers, where one member falls over a second behind with the bundles that it fetches.
+#[test]
+#[should_panic(expected = "the backlog was cleared too late")]
+fn known_issue_a_short_timeout_without_spare_checkers_recovers_beyond_the_bound() {
+    let mut drawn = Scenario::draw(5_500_000_198);
+    drawn.tuning.spare_checkers = Some(0);
+    for scenario in reseeded(&drawn) {
+        assert_keeps(Promise::Liveness, &scenario, "the backlog was cleared too late");
+    }
+}
+
 /// It gets one honest member to time out alone, and withholds its order votes, so 48 blocks have QCs
 /// and no commit (E2). The next leader has to write them all at once, and must not resign for that (T7).
 #[test]
