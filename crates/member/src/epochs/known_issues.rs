@@ -31,7 +31,7 @@ async fn known_issue_a_member_on_an_empty_disk_takes_a_forged_batch_of_a_closed_
     first.committee = Committee::new(file).unwrap().into();
     let next = first.successor(4..8, |file| file.members.iter_mut().for_each(|it| it.url.clear()));
     let (mut log, mut known) = (first.log(), Committees::from(first.committee.clone()));
-    (1..=3).for_each(|time_ms| _ = log.append(time_ms, Vec::new()));
+    (1..=3).for_each(|nth| _ = log.append(nth, vec![first.transaction(nth, 9)]));
     known.learn(&ClosingProof::of(&log.close(1_000, &next)).unwrap()).unwrap();
 
     let forged = first.log().append(1, vec![first.transaction(0, 9)]);
