@@ -133,7 +133,7 @@ impl Ledger {
             if self.ask(|to| Command::Slot(id, to)).await? == Some(slot) {
                 return Ok(Some(Shown::Known));
             }
-            self.blocking(connection, judge_by_rounds.clone()).await
+            self.blocking(connection, judge_by_rounds).await
         };
         let judged =
             self.judge_or_catch_up(seen, judge, format!("a receipt for slot {slot}")).await?;
