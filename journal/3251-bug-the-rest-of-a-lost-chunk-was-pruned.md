@@ -19,3 +19,5 @@ None of those was built.
 **Cost.** A new kind of object, which earlier releases ignore. A node with such a chunk waits for the archive's writer, which must run this release. Remnants need no rounds, as no ledger can be restored past lost headers in any case.
 
 **Tests.** `the_rest_of_a_half_pruned_chunk_stays_if_the_archive_has_lost_it` was the known issue. `what_is_left_of_a_chunk_whose_headers_are_lost_is_archived_batch_by_batch` has the writer, and `a_half_pruned_chunk_goes_once_each_of_its_remnants_is_intact` the check.
+
+Two tests had required a node to prune such a chunk unarchived. The ledger's now waits for the remnants first. The member's, of [2122](2122-bug-a-restarted-member-stopped-pruning.md), became `nodes_prune_on_by_a_new_archive_once_it_has_all_that_they_held`.

@@ -57,7 +57,7 @@ async fn a_slot_is_void_though_both_indexes_were_rebuilt_after_its_batch_was_pru
     assert_eq!((found, ledger.post(&[&absorbing]).await), (Err(Code::Pruned), Ok(0)));
 }
 
-/// Half of that chunk is pruned, so nobody can write it again.
+/// Half of that chunk is pruned, so the writer can store only remnants of it (X18).
 #[tokio::test]
 async fn a_restarted_ledger_prunes_on_though_the_archive_has_lost_the_chunk_in_which_it_begins() {
     prunes_on(true).await;
@@ -99,10 +99,8 @@ async fn prunes_on(loses_headers: bool) {
     assert_eq!(ledger.metric("oldest_height").await, 17);
     ledger.post(&[&log.append(hours_ago(1), Vec::new())]).await.unwrap();
     ledger.close().await;
-    if !loses_headers {
-        eventually("it waits", async || ledger.status().await.awaited_height == 32).await;
-        assert_eq!(ledger.metric("oldest_height").await, 17);
-        archive.salvage(Chunk(0), batches[16..32].to_vec()).await.unwrap();
-    }
+    eventually("it waits", async || ledger.status().await.awaited_height == 32).await;
+    assert_eq!(ledger.metric("oldest_height").await, 17);
+    archive.salvage(Chunk(0), batches[16..32].to_vec()).await.unwrap();
     eventually("it prunes on", async || ledger.metric("oldest_height").await == 65).await;
 }
