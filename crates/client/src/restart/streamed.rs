@@ -74,7 +74,7 @@ mod tests {
         let (mut streamed, most) = (Streamed::default(), MAX_BYTES / OVERHEAD_BYTES);
         (0..=most).for_each(|_| streamed.add(first.clone()));
         [&second, &third].into_iter().for_each(|it| streamed.add(it.clone()));
-        assert!((most / 2..most).contains(&streamed.unsettled(first.position()).len()));
+        assert_eq!(streamed.unsettled(first.position()).len(), most);
         assert_eq!(streamed.unsettled(second.position()), [second.clone(), third.clone()]);
         streamed.remove_through(&second);
         assert_eq!(streamed.unsettled(first.position()), [third]);
