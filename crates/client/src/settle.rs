@@ -37,9 +37,19 @@ impl Client {
             by_height.entry(preconfirmation.header().height).or_default().push(number);
         }
         *proofs = vec![None; held.len()];
-        while !by_height.is_empty() {
+        let mut newest = None;
+        while let Some(&first) = by_height.keys().next() {
             let heights = by_height.keys().take(MAX_SETTLE_HEIGHTS).map(|it| it.0).collect();
-            let Some((round, paths)) = self.header_paths(heights).await? else { break };
+            let Some((round, paths)) = self.header_paths(heights).await? else {
+                if newest.is_none() {
+                    newest = self.ledger_status().await?.final_round;
+                    // Only a round below that height shows what a restart has kept above it.
+                    if newest.as_ref().is_some_and(|it| it.header.settled_height >= first) {
+                        continue;
+                    }
+                }
+                break;
+            };
             for header_path in paths {
                 let (_, numbers) = by_height.pop_first().ok_or(Error::UNRELATED_PROOF)?;
                 let mut proved: Option<&Header> = None;
@@ -63,9 +73,7 @@ impl Client {
             }
         }
         // A false one may be at a height that the settled log never reaches.
-        if !by_height.is_empty()
-            && let Some(round) = self.ledger_status().await?.final_round
-        {
+        if let Some(round) = newest.filter(|_| !by_height.is_empty()) {
             for number in Vec::from_iter(by_height.into_values().flatten()) {
                 if round.header.rules_out(held[number].header()) {
                     proofs[number] = settled(self.check(&held[number]).await?);

@@ -149,6 +149,9 @@ async def test_settle_takes_the_same_position_under_another_header_only_after_a_
         client = await client_of(stack, FIRST.committee, services)
         if has_ended:
             assert await client.settle([held]) == [settled]
+            # Its old height may settle between two of the questions.
+            client._header_paths = AsyncMock(side_effect=[None, await client._header_paths([1])])
+            assert await client.settle([held]) == [settled]
             return
         with pytest.raises(SafetyViolation) as caught:
             await client.settle([held])

@@ -375,20 +375,30 @@ export class Ledger {
       return (batch: readonly Preconfirmation[], headerPath: Uint8Array) =>
         joinSettlement(this.committees, round, { round: encodedRound, headerPath }, batch);
     };
-    for await (const page of this.#joinByHeight(held, joiner, options)) {
-      for (const [each, joined] of page) {
-        const proof = joined ?? (await this.#kept(each, options));
-        if (!proof) {
-          // Either the server has lied, or the committee has.
-          const settled = await this.#settledHeader(each.certified.header.height, options);
-          await this.#refute(each, settled, options.signal);
-          throw new Refusal("internal", "The server's path does not lead to its round.");
+    const prove = async (some: readonly Preconfirmation[]) => {
+      for await (const page of this.#joinByHeight(some, joiner, options)) {
+        for (const [each, joined] of page) {
+          const proof = joined ?? (await this.#kept(each, options));
+          if (!proof) {
+            // Either the server has lied, or the committee has.
+            const settled = await this.#settledHeader(each.certified.header.height, options);
+            await this.#refute(each, settled, options.signal);
+            throw new Refusal("internal", "The server's path does not lead to its round.");
+          }
+          proofs.set(each, proof);
         }
-        proofs.set(each, proof);
       }
+      return some.filter((each) => !proofs.has(each));
+    };
+    let unsettled = await prove(held);
+    if (unsettled.length > 0) {
+      const round = await this.finalRound(options);
+      // Only a round below their heights shows what a restart has kept above it.
+      const isReached = ({ certified }: Preconfirmation) =>
+        !!round && certified.header.height <= round.settledHeight;
+      if (unsettled.some(isReached)) unsettled = await prove(unsettled);
+      await this.#checkUnsettled(unsettled, round, proofs, options);
     }
-    const unsettled = held.filter((each) => !proofs.has(each));
-    if (unsettled.length > 0) await this.#checkUnsettled(unsettled, proofs, options);
     return held.map((each) => proofs.get(each));
   }
 
@@ -487,10 +497,10 @@ export class Ledger {
   /** A false one may be at a height that the settled log never reaches. `proofs` gets those that are kept. */
   async #checkUnsettled(
     held: readonly Preconfirmation[],
+    round: FinalRound | undefined,
     proofs: Map<Preconfirmation, LedgerProof>,
     options: CallOptions,
   ): Promise<void> {
-    const round = await this.finalRound(options);
     for (const each of held) {
       const { header } = each.certified;
       if (!round || !rulesOut(round, header)) continue;

@@ -154,7 +154,7 @@ test("settle takes the same position under another header only after a restart",
 
   const { signature: last } = decodeSettlementProof(settled).round;
   const round = base64(settled.subarray(5, Buffer.from(settled).indexOf(last) + last.length));
-  const settle = async (closingProofs) => {
+  const settle = async (closingProofs, unsettledAnswers = 0) => {
     const { urls } = await serve(t, (response, { pathname, searchParams }) => {
       const body = {
         "/v1/epochs": {
@@ -165,6 +165,10 @@ test("settle takes the same position under another header only after a restart",
         "/v1/rounds/1": { inbox: round },
         "/v1/feed": { type: "batch", certified_header: base64(genuine) },
       }[pathname];
+      if (pathname === "/v1/settlements" && unsettledAnswers-- > 0) {
+        response.writeHead(404, { "content-type": "application/json" });
+        return response.end(JSON.stringify({ code: "not_found", message: "not yet" }));
+      }
       if (pathname === "/v1/feed") return response.end(`${JSON.stringify(body)}\n`);
       answers(body ?? { stage: "settled", proof: base64(settled) })(response);
     });
@@ -173,6 +177,10 @@ test("settle takes the same position under another header only after a restart",
   const error = await settle([]).then(assert.fail, (error) => error);
   assert.ok(error instanceof sdk.SafetyViolation, error);
   assert.ok(sdk.verifyEvidence(first, error.evidence).culprits.length > first.maxFaulty);
-  const [kept] = await settle(fromHex(epochVectors.verifiers["1_to_2"].closing_proofs));
-  assert.deepEqual([kept.id, kept.position], [other.id, other.position]);
+  const closingProofs = fromHex(epochVectors.verifiers["1_to_2"].closing_proofs);
+  // Its old height may settle between two of the questions.
+  for (const unsettledAnswers of [0, 1]) {
+    const [kept] = await settle(closingProofs, unsettledAnswers);
+    assert.deepEqual([kept?.id, kept?.position], [other.id, other.position]);
+  }
 });

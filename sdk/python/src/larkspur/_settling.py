@@ -123,12 +123,16 @@ class Settling(LedgerCalls):
         for number, each in enumerate(held):
             expect_preconfirmation(each)
             by_height.setdefault(each.certified.header.height, []).append(number)
-        heights, done = sorted(by_height), 0
+        heights, done, newest = sorted(by_height), 0, None
         proofs: list[SettlementProof | None] = [None] * len(held)
         while done < len(heights):
             answer = await self._header_paths(heights[done : done + _MAX_SETTLE_HEIGHTS])
             if answer is None:
-                newest = await self.final_round()
+                if not newest:
+                    newest = await self.final_round()
+                    # Only a round below that height shows what a restart has kept above it.
+                    if newest and newest.settled_height >= heights[done]:
+                        continue
                 for number in (number for height in heights[done:] for number in by_height[height]):
                     proofs[number] = await self._check_unsettled(held[number], newest)
                 await self._restarts.look(newest)
