@@ -7,6 +7,7 @@ Now only a note that is exactly as long as the tally is evidence. A shorter one 
 
 **A garbled list.** Spreadsheets and database shells quote and pad a column. The line was then a key that the wallet had never seen.
 Now such a line is `unknown` if it has quotes, padding, an outer separator or an invisible character, is a rounded number, or is too long for a key. So is one of which any run of columns matches a key of the wallet's, apart from case, punctuation and leading zeros.
+Of 84 variants of two lists, one still passed a paid key for a new one: its accents were decomposed. Those are doubted too.
 
 | option | verdict |
 |---|---|

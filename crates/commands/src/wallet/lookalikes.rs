@@ -14,11 +14,14 @@ pub struct Lookalikes<'a> {
     directory: &'a Directory,
     /// The directory's keys, by their [outlines](outline).
     keys: HashMap<String, &'a str>,
+    has_decomposed_key: bool,
 }
 
 impl<'a> Lookalikes<'a> {
     pub fn of(directory: &'a Directory) -> Self {
-        Self { directory, keys: directory.keys.keys().map(|it| (outline(it), &it[..])).collect() }
+        let keys = directory.keys.keys().map(|it| (outline(it), &it[..])).collect();
+        let has_decomposed_key = directory.keys.keys().any(|it| it.contains(is_part_of_a_letter));
+        Self { directory, keys, has_decomposed_key }
     }
 
     /// Why a line that is not one of the wallet's keys may still stand for one.
@@ -42,6 +45,10 @@ impl<'a> Lookalikes<'a> {
             "has spaces, quotes or a separator around it"
         } else if line.contains(is_invisible) {
             "has a tab, or a character that cannot be seen"
+        } else if line.contains(is_part_of_a_letter)
+            || (self.has_decomposed_key && !line.is_ascii())
+        {
+            "may have its letters in another of Unicode's normal forms than the wallet"
         } else if line.contains("E+") && line.replace(',', ".").parse::<f64>().is_ok() {
             "is a number that a spreadsheet has rounded"
         } else {
@@ -74,6 +81,11 @@ fn is_invisible(character: char) -> bool {
     let after_a_letter = format!("a{character}");
     let is_escaped = after_a_letter.escape_debug().count() > 2 && !character.is_ascii_graphic();
     is_escaped || character == char::REPLACEMENT_CHARACTER
+}
+
+/// What Unicode's form NFD splits from a letter: accents, the voicing marks of kana, and Hangul's jamo.
+fn is_part_of_a_letter(character: char) -> bool {
+    matches!(character, '\u{300}'..='\u{36f}' | '\u{1100}'..='\u{11ff}' | '\u{3099}'..='\u{309a}')
 }
 
 /// What databases and spreadsheets leave of a key: its words, without case, punctuation or leading zeros.

@@ -140,7 +140,9 @@ mod tests {
             (guard_that_cleans_up(dir.path(), false).unwrap(), dir.path().join("m"));
         let volume = match Volume::create(&root) {
             Ok(volume) => volume,
-            Err(why) => return crate::skip_test(&format!("this host cannot drop unsynced writes: {why}")),
+            Err(why) => {
+                return crate::skip_test(&format!("this host cannot drop unsynced writes: {why}"));
+            }
         };
         fs::write(root.join("synced"), "kept").unwrap();
         volume.sync().unwrap();
@@ -157,7 +159,9 @@ mod tests {
             (guard_that_cleans_up(dir.path(), false).unwrap(), dir.path().join("m"));
         let volume = match Volume::create(&root) {
             Ok(volume) => volume,
-            Err(why) => return crate::skip_test(&format!("this host cannot drop unsynced writes: {why}")),
+            Err(why) => {
+                return crate::skip_test(&format!("this host cannot drop unsynced writes: {why}"));
+            }
         };
         let mut other = Command::new("unshare");
         other.args(["--mount", "sh", "-c", "echo; read line"]);

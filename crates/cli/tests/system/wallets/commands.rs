@@ -337,6 +337,7 @@ fn export_calls_no_line_unpaid_that_may_stand_for_a_paid_key() {
     };
     let others = [
         "ORDER 1",
+        "Bestellung U\u{308}/2",
         "order 001",
         "order-1",
         "AFTER THE COPY",
