@@ -184,7 +184,7 @@ pub async fn serve(
              `larkspur dev` makes a new network, so remove {} after restarting that",
             data.display()
         )),
-        Err(error @ Error::Open(OpenError::Disk(_))) => {
+        Err(error @ Error::Open(OpenError::Disk(_))) if !data.is_file() => {
             Err(error).advise(format!("make room or repair the disk, then start the {role} again"))
         }
         Err(error @ Error::Open(OpenError::Version { .. })) => {
