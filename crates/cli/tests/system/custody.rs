@@ -246,7 +246,8 @@ async fn nodes_prune_on_by_a_new_archive_once_it_has_all_that_they_held() {
     stage.hit(Action::Restart, member).await;
     stage.cluster.wait_until_ready().await.unwrap();
     let oldest = stage.status(member).await.oldest_height;
-    let _follower = start_writer(&stage).await;
+    larkspur_archive::mark(&path(&stage, "archive")).unwrap();
+    let _follower = start_follower(&stage, &format!("{WRITER} --skip-history")).await;
     fill_files(&stage).await;
     until_pruned(&stage, 0..4, oldest).await;
 
