@@ -18,7 +18,9 @@ async fn a_committee_in_which_two_disks_fill_during_a_stall_resumes_unaided() {
     options.settings.push(Setting::new("min_free_disk_mib", 128));
     let mut stage = Stage::start(Options { may_stall_ledger: true, ..options }).await;
     if !small.iter().all(|&member| stage.cluster.can_lose_power(member)) {
-        return eprintln!("not run: this host gives a member no file system of its own to fill");
+        return larkspur_harness::skip_test(
+            "this host gives a member no file system of its own to fill",
+        );
     }
     let dirs = small.map(|member| stage.cluster.layout().member(member));
     let _ballast = dirs.each_ref().map(|dir| ballast(dir, free_mib(dir) - 220));
