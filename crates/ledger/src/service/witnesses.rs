@@ -21,7 +21,7 @@ use super::{
     clock::Reading,
     rollback::Shown,
     run_note::Note,
-    writer::{Command, Turnout},
+    writer::{Command, Holder, Turnout},
 };
 use crate::{
     draft::{Draft, StartNumber},
@@ -261,6 +261,14 @@ impl Witnesses {
     }
 }
 
+/// The member whose word a call is, if any (G22g).
+pub(super) fn holder(connection: &Connection, caller: Caller) -> Holder {
+    match (connection.party, caller) {
+        (Party::Member(_), Caller::Member { epoch, member, .. }) => Some((epoch, member)),
+        _ => None,
+    }
+}
+
 /// Sleeps for one [`STEP`], or for what is `left` of a wait. Returns the time that counts.
 async fn step(left: Duration) -> Duration {
     let began = Instant::now();
@@ -343,10 +351,7 @@ impl Ledger {
         call: &Call,
     ) -> Result<bool, Refusal> {
         let (seen, mut disowned) = (&call.seen, call.has_retired_draft);
-        let holder = match (connection.party, caller) {
-            (Party::Member(_), Caller::Member { epoch, member, .. }) => Some((epoch, member)),
-            _ => None,
-        };
+        let holder = holder(connection, caller);
         if let Some(round) = seen.round.clone() {
             let settled = round.header.settled_height;
             disowned |= self.check_round(connection, round).await? == Shown::Disowned;
@@ -390,6 +395,20 @@ impl Ledger {
             }
         }
         Ok(disowned)
+    }
+
+    /// What a catch-up asks this caller for (G22f). Offered slots are not written at once, so a caller goes on
+    /// where its offer has ended. One that may vouch for slots, or hold rivals of them, is asked for them all.
+    pub(super) fn wanted_from(
+        &self,
+        call: &Call,
+        offered_until: Option<Position>,
+        wanted: Wanted,
+    ) -> Wanted {
+        let next = self.tip.borrow().written;
+        let shown = call.draft.iter().map(|it| it.end).fold(call.seen.next_slot(), Position::max);
+        let going_on = offered_until.filter(|&it| it.round == next.round && it > next);
+        Wanted { slot: going_on.or((shown > next).then_some(next)).or(wanted.slot), ..wanted }
     }
 
     /// The first position that a witness's memory says nothing about.

@@ -10,10 +10,11 @@ use larkspur_proof::{
     Batch, FinalRound, Header, Height, Inbox, Position, Round, Transaction, TxId,
 };
 
-use super::{InboxShares, Note, Writer};
+use super::{Holder, InboxShares, Note, Writer};
 use crate::{
     disk::{Committed, DiskError},
     excerpt::{Excerpt, SignedSlots, Wanted},
+    service::witnesses::Call,
     witness::Seen,
 };
 
@@ -42,6 +43,20 @@ pub(in crate::service) struct Offer {
     pub(in crate::service) excerpt: Excerpt,
     /// If the caller holds a draft: the slot from which it has only that, and the start that signed it.
     pub(in crate::service) drafted: Option<(Position, u64)>,
+}
+
+impl Offer {
+    /// What a witness brings in this call.
+    pub(in crate::service) fn by(_: Holder, call: &Call, excerpt: Excerpt) -> Self {
+        let drafted = call.draft.as_ref().map(|it| (call.seen.next_slot(), it.started_ns));
+        Self { excerpt, drafted }
+    }
+}
+
+impl From<Excerpt> for Offer {
+    fn from(excerpt: Excerpt) -> Self {
+        Self { excerpt, drafted: None }
+    }
 }
 
 #[derive(Default)]
