@@ -12,7 +12,7 @@ use axum::{
 };
 use base64::{Engine, prelude::BASE64_STANDARD};
 use larkspur_api::{Code, Refusal, server::Connection, v1};
-use larkspur_proof::{FinalRound, ForcedReceipt, Round, RoundHeader, codec::Codec};
+use larkspur_proof::{FinalRound, ForcedReceipt, Position, Round, RoundHeader, codec::Codec};
 
 use super::{
     Ledger,
@@ -20,7 +20,11 @@ use super::{
     witnesses::Call,
     writer::{Command, Holder, Offer, Tip},
 };
-use crate::{draft::Draft, excerpt::Excerpt, witness::Seen};
+use crate::{
+    draft::Draft,
+    excerpt::{Excerpt, SignedSlots},
+    witness::Seen,
+};
 
 /// The header in which a caller shows the newest [`FinalRound`] that it has, in base64.
 pub const SEEN_ROUND_HEADER: &str = "larkspur-seen-round";
@@ -223,14 +227,15 @@ impl Ledger {
     }
 
     /// Catching up (G22f): hands the writer what is signed, and not of an abandoned copy.
+    /// Returns where the offered slots end.
     pub(super) async fn restore(
         self: &Arc<Self>,
         connection: &Connection,
         offered: v1::Excerpt,
-        call: &Call,
-    ) -> Result<(), Refusal> {
+        (holder, call): (Holder, &Call),
+    ) -> Result<Option<Position>, Refusal> {
         if self.tip.borrow().wanted.is_none() {
-            return Ok(());
+            return Ok(None);
         }
         let check = move |ledger: &Self| {
             let (tip, mut kept) = (ledger.tip.borrow().clone(), Vec::new());
@@ -247,8 +252,8 @@ impl Ledger {
             Ok(Excerpt { rounds: kept, slots })
         };
         let excerpt = self.blocking(connection, check).await?;
-        let drafted = call.draft.as_ref().map(|it| (call.seen.next_slot(), it.started_ns));
-        self.ask(|to| Command::Restore(Offer { excerpt, drafted }, to)).await
+        let end = excerpt.slots.last().map(SignedSlots::end);
+        self.ask(|to| Command::Restore(Offer::by(holder, call, excerpt), to)).await.map(|()| end)
     }
 
     /// Abandoned copies (G22c): the committee has absorbed this directory's round of that number, or

@@ -43,7 +43,7 @@ impl Ledger {
             let round = sources.first(|it| it.round(tip.round().next())).await?;
             self.require_winning_side(&round).await?;
             let excerpt = Excerpt { rounds: vec![round.inbox.round.clone()], ..Excerpt::default() };
-            let offer = |to| Command::Restore(Offer { excerpt, drafted: None }, to);
+            let offer = |to| Command::Restore(Offer::from(excerpt), to);
             self.ask(offer).await.map_err(ServiceError::Refused)?;
             let inbox = |to| Command::Archived(round.inbox.clone().into(), to);
             self.ask(inbox).await.map_err(ServiceError::Refused)?;
