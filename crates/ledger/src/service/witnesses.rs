@@ -303,8 +303,7 @@ impl Ledger {
         }
         loop {
             let Start { epoch, called, quorum, .. } = start;
-            let turnout = Turnout { epoch, beyond_quorum: called.len().saturating_sub(quorum) };
-            _ = self.commands.send(Command::Heard(turnout)).await;
+            _ = self.commands.send(Command::Heard(Turnout { epoch, called, quorum })).await;
             start = witnesses.until(|it| (it.epoch, it.called) != (epoch, called)).await;
         }
     }
@@ -378,6 +377,8 @@ impl Ledger {
         }
         if let Some((epoch, member)) = holder {
             let reach = if disowned { Position::default() } else { self.reach(call) };
+            // What is allowed to leave never falls again, so no word may count for what is not written yet.
+            let reach = reach.min(self.tip.borrow().written);
             // A slot is of no use to an old copy without its transaction (G22e).
             let synced = self.slots.backed_up(call.wanted.and_then(|it| it.slot), reach);
             if let Some(number) = call.start_number.as_ref().filter(|it| self.release.is_rival(it))

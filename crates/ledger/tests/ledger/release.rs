@@ -20,20 +20,20 @@ use crate::{
 };
 
 /// Time for an answer that must not come.
-const A_WHILE: Duration = Duration::from_secs(1);
+pub const A_WHILE: Duration = Duration::from_secs(1);
 
 /// A member that makes one call at a time, so that a test decides exactly what it has heard.
 #[derive(Clone)]
-struct Member {
-    number: u8,
-    seen: v1::Signed,
-    draft: Bytes,
-    backup: v1::Excerpt,
+pub struct Member {
+    pub number: u8,
+    pub seen: v1::Signed,
+    pub draft: Bytes,
+    pub backup: v1::Excerpt,
 }
 
 impl Member {
     /// Calls once, and keeps the answer. If it `offers`, an old copy gets its whole backup.
-    async fn exchange(&mut self, ledger: &TestLedger, offers: bool) -> v1::WitnessResponse {
+    pub async fn exchange(&mut self, ledger: &TestLedger, offers: bool) -> v1::WitnessResponse {
         let request = v1::WitnessRequest {
             wanted: Some(v1::Wanted { round: 1, slot: Some(at(1, 0).into()) }),
             excerpt: offers.then(|| self.backup.clone()),
@@ -48,18 +48,18 @@ impl Member {
     }
 
     /// Says that it has synced its last answer, and loses the next.
-    async fn acknowledge(&self, ledger: &TestLedger) {
+    pub async fn acknowledge(&self, ledger: &TestLedger) {
         call(ledger, self.number, self.request()).await.unwrap();
     }
 
-    fn request(&self) -> v1::WitnessRequest {
+    pub fn request(&self) -> v1::WitnessRequest {
         let (seen, draft) = (Some(self.seen.clone()), self.draft.clone());
         v1::WitnessRequest { seen, draft, keeps_drafts: true, ..Default::default() }
     }
 }
 
 /// A ledger that never tires of waiting for a quorum, a copy of it, and four members that have called.
-async fn attended() -> (TestLedger, Snapshot, [Member; 4]) {
+pub async fn attended() -> (TestLedger, Snapshot, [Member; 4]) {
     let mut ledger = TestLedger::new();
     ledger.waits.release = BY_HAND;
     ledger.restart();
@@ -72,7 +72,7 @@ async fn attended() -> (TestLedger, Snapshot, [Member; 4]) {
     (ledger, old, members)
 }
 
-async fn exchange(ledger: &TestLedger, members: &mut [Member]) {
+pub async fn exchange(ledger: &TestLedger, members: &mut [Member]) {
     for member in members {
         member.exchange(ledger, true).await;
     }
@@ -91,7 +91,7 @@ async fn sync_start_number(ledger: &TestLedger, members: &mut [Member]) {
 }
 
 /// Each syncs the draft and says so. None learns that it was released.
-async fn sync(ledger: &TestLedger, members: &mut [Member]) {
+pub async fn sync(ledger: &TestLedger, members: &mut [Member]) {
     sync_start_number(ledger, members).await;
     exchange(ledger, members).await;
     for member in members {
@@ -100,7 +100,7 @@ async fn sync(ledger: &TestLedger, members: &mut [Member]) {
 }
 
 /// Gives it a slot, for a sender who leaves before the receipt.
-async fn write_slot(ledger: &TestLedger, transaction: &Transaction) {
+pub async fn write_slot(ledger: &TestLedger, transaction: &Transaction) {
     let before = ledger.metric("forced_transactions_total").await;
     let is_written = async || ledger.metric("forced_transactions_total").await > before;
     tokio::select! {
@@ -109,17 +109,17 @@ async fn write_slot(ledger: &TestLedger, transaction: &Transaction) {
     }
 }
 
-async fn write_round(ledger: &TestLedger) {
+pub async fn write_round(ledger: &TestLedger) {
     ledger.admin("POST /stall").await;
     ledger.admin("POST /resume").await;
 }
 
-fn start_on(ledger: &mut TestLedger, old: &Snapshot) {
+pub fn start_on(ledger: &mut TestLedger, old: &Snapshot) {
     old.put_back(ledger);
     ledger.start().unwrap();
 }
 
-async fn catch_up(ledger: &TestLedger, members: &mut [Member]) {
+pub async fn catch_up(ledger: &TestLedger, members: &mut [Member]) {
     eventually("it catches up", async || {
         exchange(ledger, members).await;
         ledger.metric("catching_up").await == 0

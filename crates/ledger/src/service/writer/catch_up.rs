@@ -10,10 +10,13 @@ use larkspur_proof::{
     Batch, FinalRound, Header, Height, Inbox, Position, Round, Transaction, TxId,
 };
 
-use super::{Holder, InboxShares, Note, Writer};
+use super::{
+    Holder, InboxShares, Note, Writer,
+    offered::{Offered, Voucher},
+};
 use crate::{
     disk::{Committed, DiskError},
-    excerpt::{Excerpt, SignedSlots, Wanted},
+    excerpt::{Excerpt, Wanted},
     service::witnesses::Call,
     witness::Seen,
 };
@@ -40,22 +43,22 @@ impl fmt::Display for Lack {
 
 /// A verified excerpt that somebody has brought.
 pub(in crate::service) struct Offer {
-    pub(in crate::service) excerpt: Excerpt,
-    /// If the caller holds a draft: the slot from which it has only that, and the start that signed it.
-    pub(in crate::service) drafted: Option<(Position, u64)>,
+    excerpt: Excerpt,
+    voucher: Option<Voucher>,
 }
 
 impl Offer {
     /// What a witness brings in this call.
-    pub(in crate::service) fn by(_: Holder, call: &Call, excerpt: Excerpt) -> Self {
-        let drafted = call.draft.as_ref().map(|it| (call.seen.next_slot(), it.started_ns));
-        Self { excerpt, drafted }
+    pub(in crate::service) fn by(holder: Holder, call: &Call, excerpt: Excerpt) -> Self {
+        let released = call.seen.next_slot();
+        let voucher = holder.map(|(epoch, member)| Voucher { epoch, member, released });
+        Self { excerpt, voucher }
     }
 }
 
 impl From<Excerpt> for Offer {
     fn from(excerpt: Excerpt) -> Self {
-        Self { excerpt, drafted: None }
+        Self { excerpt, voucher: None }
     }
 }
 
@@ -76,37 +79,28 @@ pub(super) struct CatchUp {
     /// Rounds that wait for earlier ones, for their transactions, or for the batches that they settle.
     /// There are no more than the directories lack.
     rounds: BTreeMap<Round, FinalRound>,
+    pub(super) offered: Offered,
 }
 
 impl CatchUp {
     /// It does not end before this position.
-    fn end(&self) -> Position {
+    pub(super) fn end(&self) -> Position {
         self.target.next_slot().max(self.note.released)
     }
 
     /// The slots whose transactions it knows by their ids.
-    fn known_slots(&self) -> Vec<(Position, TxId)> {
+    pub(super) fn known_slots(&self) -> Vec<(Position, TxId)> {
         let Note { released, last_id, .. } = self.note;
         let noted = released.offset.checked_sub(1).map(|offset| Position { offset, ..released });
         let shown = self.target.receipt.as_ref().map(|it| (it.position, it.id));
         noted.zip(last_id).into_iter().chain(shown).collect()
     }
 
-    /// Whether these give the last noted slot to another transaction, or are too many for a noted round.
-    fn rules_out_slots(&self, slots: &SignedSlots) -> bool {
-        let (Note { released, last_id, .. }, first) = (&self.note, slots.first);
-        let is_rival = |(end, it): (u32, &Transaction)| {
-            first.plus(end) == *released && last_id.is_some_and(|id| id != *it.id())
-        };
-        let closed = self.noted_rounds.get(&first.round);
-        (1..).zip(&slots.transactions).any(is_rival)
-            || closed.is_some_and(|it| it.header.forced < slots.end().offset)
-    }
-
-    /// Whether this closes the round of the last noted slot without it.
+    /// Whether this closes the round of a noted or shown receipt without its slot.
     fn rules_out_round(&self, round: &FinalRound) -> bool {
-        let end = self.note.released;
-        round.header.round == end.round && round.header.forced < end.offset
+        let is_cut_off =
+            |end: &Position| round.header.round == end.round && round.header.forced < end.offset;
+        [self.note.released, self.target.next_slot()].iter().any(is_cut_off)
     }
 }
 
@@ -211,7 +205,7 @@ impl Writer {
     }
 
     /// Takes what it can use of a verified excerpt.
-    pub(super) fn restore(&mut self, Offer { excerpt, drafted }: Offer) -> Result<(), DiskError> {
+    pub(super) fn restore(&mut self, Offer { excerpt, voucher }: Offer) -> Result<(), DiskError> {
         if self.catch_up.is_none() {
             return Ok(());
         }
@@ -219,7 +213,7 @@ impl Writer {
         for round in excerpt.rounds.into_iter().rev() {
             self.raise_target(Seen { round: Some(round), ..Seen::default() })?;
         }
-        excerpt.slots.iter().try_for_each(|slots| self.restore_slots(slots, drafted))?;
+        self.hold_offered(&excerpt.slots, voucher);
         self.restore_rounds()
     }
 
@@ -304,6 +298,11 @@ impl Writer {
     /// Ends the catch-up at its target, but only once members have shown what they have.
     /// Call it after a sync. Returns what is wanted while it goes on.
     pub(super) fn finish_catch_up(&mut self) -> Result<Option<Wanted>, DiskError> {
+        // A lull may have made offered slots good enough.
+        if self.restore_offered()? {
+            self.restore_rounds()?;
+            return self.sync().and_then(|()| self.finish_catch_up());
+        }
         let is_waiting = self.turnout.is_none_or(|turnout| self.awaits_draft(turnout));
         let (slot, is_in_lull) = (self.state.next_slot(), self.is_in_lull());
         let backup_end = self.backup_end();
@@ -318,7 +317,7 @@ impl Writer {
             while self.catch_up.iter().any(|it| it.rounds.contains_key(&round)) {
                 round = round.next();
             }
-            return Ok(Some(Wanted { round, slot: Some(slot) }));
+            return Ok(Some(Wanted { round, slot: Some(self.next_slot_to_offer()) }));
         }
         self.disk.remove_target()?;
         (self.catch_up, self.drafts, self.unplaced) = Default::default();
@@ -347,38 +346,6 @@ impl Writer {
         if known.header == round.header { Ok(()) } else { Err(self.contradicts(&round)) }
     }
 
-    /// Takes the slots that follow the open round's, as far as the target or the chosen draft.
-    fn restore_slots(
-        &mut self,
-        slots: &SignedSlots,
-        drafted: Option<(Position, u64)>,
-    ) -> Result<(), DiskError> {
-        let (first, next) = (slots.first, self.state.next_slot());
-        let mut target = self.catch_up.as_ref().map_or(next, |it| it.target.next_slot());
-        let drafted = drafted.filter(|&(from, _)| from < slots.end());
-        if let Some((from, started_ns)) = drafted {
-            let chosen = self.chosen_draft().filter(|it| self.drafts.leads_to(started_ns, it));
-            target = chosen.map_or(target.min(from), |it| it.end);
-        }
-        if first > next || slots.end() <= next || target <= next {
-            return Ok(());
-        }
-        let own = &self.state.open()[first.offset as usize..];
-        let follows = self.slots.digest_before(first) == Some(slots.before)
-            && !(drafted.is_some() && self.catch_up.iter().any(|it| it.rules_out_slots(slots)));
-        let Some(lacking) = slots.transactions.strip_prefix(own).filter(|_| follows) else {
-            let Some((_, started_ns)) = drafted else {
-                return Err(self.disk.mark_out_of_date(format!("other slots before {next}")));
-            };
-            self.reject_drafts(started_ns);
-            return Ok(());
-        };
-        for (_, transaction) in (0..).zip(lacking).take_while(|&(at, _)| next.plus(at) < target) {
-            self.restore_slot(transaction);
-        }
-        Ok(())
-    }
-
     pub(super) fn restore_slot(&mut self, transaction: &Transaction) {
         let transaction = transaction.detached();
         self.state.add_forced(transaction.clone());
@@ -386,8 +353,17 @@ impl Writer {
         self.progressed_at = Instant::now();
     }
 
-    /// Closes the open round as it was closed before, for as long as all that it covers is here.
+    /// Writes all the rounds and offered slots that it can.
     pub(super) fn restore_rounds(&mut self) -> Result<(), DiskError> {
+        self.close_known_rounds()?;
+        while self.restore_offered()? {
+            self.close_known_rounds()?;
+        }
+        Ok(())
+    }
+
+    /// Closes the open round as it was closed before, for as long as all that it covers is here.
+    fn close_known_rounds(&mut self) -> Result<(), DiskError> {
         while let Some((round, drafted_by)) = self.next_round() {
             self.restore_inbox_from_own_batch(round.header.round)?;
             let header = &round.header;
@@ -426,14 +402,15 @@ impl Writer {
     }
 
     /// How the open round was closed. If only a draft says so, it comes with the start that signed that.
-    fn next_round(&self) -> Option<(FinalRound, Option<u64>)> {
+    pub(super) fn next_round(&self) -> Option<(FinalRound, Option<u64>)> {
         let (catch_up, open) = (self.catch_up.as_ref()?, self.state.open_round());
         let noted = self.turnout.and(catch_up.noted_rounds.get(&open));
         if let Some(round) = catch_up.rounds.get(&open).or(noted) {
             return Some((round.clone(), None));
         }
-        let draft = self.chosen_draft()?;
-        let header = draft.rounds.iter().find(|it| it.round == open)?;
+        let (header, draft) = self
+            .chosen_history()
+            .find_map(|draft| Some((draft.rounds.iter().find(|it| it.round == open)?, draft)))?;
         // It is the very round that may have been released.
         Some((header.clone().sign(&self.key), Some(draft.started_ns)))
     }

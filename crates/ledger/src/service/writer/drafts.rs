@@ -4,9 +4,12 @@
 //! catch-up went on without, or its holder may withhold its transactions. So unlike a round or a receipt,
 //! it is taken last, never stops the ledger, and is given up if a quorum is without it.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
-use larkspur_proof::{MemberId, Position, codec_of_fields};
+use larkspur_proof::{MemberId, MemberSet, Position, codec_of_fields};
 
 use super::Writer;
 use crate::{disk::DiskError, draft::Draft};
@@ -21,8 +24,8 @@ pub(in crate::service) type Holder = Option<(u64, MemberId)>;
 #[derive(Clone, Copy)]
 pub(in crate::service) struct Turnout {
     pub(in crate::service) epoch: u64,
-    /// How many more they are than a quorum.
-    pub(in crate::service) beyond_quorum: usize,
+    pub(in crate::service) called: MemberSet,
+    pub(in crate::service) quorum: usize,
 }
 
 /// The drafts that the last run on this machine has gone on without, having heard a quorum (G22j). A
@@ -54,21 +57,30 @@ fn agree(first: &Draft, second: &Draft) -> bool {
     first.started_ns == second.started_ns || first.digest == second.digest
 }
 
+/// The members of `epoch` that hold one of these drafts.
+fn holders<'a>(epoch: u64, drafts: impl Iterator<Item = (&'a Holder, &'a Draft)>) -> MemberSet {
+    drafts.filter_map(|(holder, _)| *holder).filter(|it| it.0 == epoch).map(|it| it.1).collect()
+}
+
 impl Turnout {
-    /// Whether the members that have called without one of these drafts are fewer than a quorum.
+    /// Whether the members that have called without one of these drafts are fewer than a quorum. A holder
+    /// need not count as having called: its call may have been refused, or broken off.
     fn may_have_had_quorum<'a>(
         self,
         drafts: impl Iterator<Item = (&'a Holder, &'a Draft)>,
     ) -> bool {
-        let holders = drafts.filter(|(holder, _)| holder.is_some_and(|it| it.0 == self.epoch));
-        holders.count() > self.beyond_quorum
+        self.called.difference(holders(self.epoch, drafts)).len() < self.quorum
     }
 }
 
 impl Drafts {
-    /// Whether the slots that this start has drafted are known to be those of `chosen`.
-    pub(super) fn leads_to(&self, started_ns: u64, chosen: &Draft) -> bool {
-        self.0.values().any(|it| it.started_ns == started_ns && agree(it, chosen))
+    /// The drafts beyond `next` that are known to be of the same history as `draft`.
+    fn alike<'a>(
+        &'a self,
+        draft: &'a Draft,
+        next: Position,
+    ) -> impl Iterator<Item = (&'a Holder, &'a Draft)> {
+        self.beyond(next).filter(|(_, it)| agree(it, draft))
     }
 
     fn beyond(&self, next: Position) -> impl Iterator<Item = (&Holder, &Draft)> {
@@ -103,9 +115,24 @@ impl Writer {
         let drafts = self.drafts.beyond(next).map(|(_, draft)| draft);
         let turnout = self.turnout.filter(|_| is_due)?;
         drafts.max_by_key(|draft| {
-            let alike = self.drafts.beyond(next).filter(|(_, it)| agree(it, draft));
-            (turnout.may_have_had_quorum(alike), rank(draft))
+            (turnout.may_have_had_quorum(self.drafts.alike(draft, next)), rank(draft))
         })
+    }
+
+    /// The chosen draft, and every other that is known to be of its history.
+    pub(super) fn chosen_history(&self) -> impl Iterator<Item = &Draft> {
+        let (chosen, next) = (self.chosen_draft(), self.state.next_slot());
+        let alike = chosen.into_iter().flat_map(move |it| self.drafts.alike(it, next));
+        let starts = BTreeSet::from_iter(alike.map(|(_, it)| it.started_ns));
+        let drafts = self.drafts.beyond(next).map(|(_, draft)| draft);
+        drafts.filter(move |it| starts.contains(&it.started_ns))
+    }
+
+    /// The members that hold the chosen draft, or one that agrees with it.
+    pub(super) fn holders_of_chosen(&self) -> MemberSet {
+        let (chosen, next) = (self.chosen_draft(), self.state.next_slot());
+        let alike = chosen.into_iter().flat_map(|it| self.drafts.alike(it, next));
+        holders(self.state.committee().epoch(), alike)
     }
 
     /// Forgets the drafts of a start that does not continue the directories.
