@@ -1,6 +1,8 @@
 //! Whether a planned committee could begin to work (N14). A closed epoch cannot be opened again, so
 //! whoever submits a plan asks first, and so does each member before it proposes the plan or votes for it.
 
+mod links;
+
 use std::{collections::BTreeMap, time::Duration};
 
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
@@ -8,7 +10,7 @@ use larkspur_api::v1::{
     MemberStatus, PlanRequest, StatusRequest, member_client::MemberClient,
     plans_client::PlansClient,
 };
-use larkspur_proof::{Committee, MemberId, Plan, codec::Codec};
+use larkspur_proof::{Committee, MemberId, MemberSet, Plan, codec::Codec};
 use larkspur_protocol::Event;
 use tokio::{
     sync::{mpsc, watch},
@@ -16,6 +18,7 @@ use tokio::{
 };
 use tonic::{Code, Status};
 
+use self::links::MissingLinks;
 use crate::{epochs::dial, input::Input};
 
 const ANSWER_TIME: Duration = Duration::from_secs(3);
@@ -71,9 +74,8 @@ async fn survey(plan: &Plan, next: &Committee, enough: usize) -> Vec<String> {
 fn flaws(plan: &Plan, next: &Committee, answers: &[Option<Answer>]) -> Vec<String> {
     let (members, digest) = (&next.file().members, plan.digest());
     let name = |id: MemberId| members[id.index()].name.as_str();
-    let holder = |id: MemberId| {
-        answers[id.index()].as_ref().map(|it| &it.status).filter(|it| it.plan == digest.0[..])
-    };
+    let holder =
+        |id: MemberId| answers[id.index()].as_ref().filter(|it| it.status.plan == digest.0[..]);
     let own_flaw = |id: MemberId| match &answers[id.index()] {
         _ if plan.acceptances.iter().any(|it| it.member == id && it.nonce == 0) => {
             Some("has lost its safety state".to_owned())
@@ -83,31 +85,30 @@ fn flaws(plan: &Plan, next: &Committee, answers: &[Option<Answer>]) -> Vec<Strin
         Some(_) => holder(id).is_none().then(|| "does not hold the plan".to_owned()),
     };
     let unlinked = |id: MemberId| {
-        let lacks =
-            |status: &MemberStatus, peer: MemberId| !status.plan_connected.contains(&peer.0.into());
         // Releases that speak different protocols can link only once both have been upgraded.
-        next.ids().filter(move |&peer| {
+        MemberSet::from_iter(next.ids().filter(|&peer| {
             holder(id).zip(holder(peer)).is_some_and(|(own, other)| {
-                peer != id && own.protocol == other.protocol && lacks(own, peer) && lacks(other, id)
+                let is_linked = own.links.contains(peer) || other.links.contains(id);
+                peer != id && own.status.protocol == other.status.protocol && !is_linked
             })
-        })
+        }))
     };
+    let missing = MissingLinks(next.ids().map(unlinked).collect());
     let mut flaws = BTreeMap::from_iter(next.ids().filter_map(|id| Some((id, own_flaw(id)?))));
-    loop {
-        let is_ready = |id: &MemberId| !flaws.contains_key(id);
-        let missing_links = |id| (unlinked(id).filter(is_ready).count(), id);
-        let Some((1.., worst)) = next.ids().filter(is_ready).map(missing_links).max() else {
-            return flaws.into_iter().map(|(id, flaw)| format!("{} {flaw}", name(id))).collect();
-        };
-        let peers = Vec::from_iter(unlinked(worst).map(name)).join(", ");
-        flaws.insert(worst, format!("has no link to {peers}"));
+    let others = MemberSet::from_iter(next.ids().filter(|id| !flaws.contains_key(id)));
+    for id in missing.count_out(others, others.len().saturating_sub(next.quorum())).iter() {
+        let peers = Vec::from_iter(missing.0[id.index()].iter().map(name)).join(", ");
+        flaws.insert(id, format!("has no link to {peers}"));
     }
+    flaws.into_iter().map(|(id, flaw)| format!("{} {flaw}", name(id))).collect()
 }
 
 /// What a member says once it has been shown a plan.
 struct Answer {
     objection: Option<String>,
     status: MemberStatus,
+    /// The peers to which it says that it has a link.
+    links: MemberSet,
 }
 
 async fn ask(url: String, plan: &Plan) -> Option<Answer> {
@@ -115,7 +116,9 @@ async fn ask(url: String, plan: &Plan) -> Option<Answer> {
     let calls = async {
         let refusal = PlansClient::new(channel.clone()).check(request).await.err();
         let status = MemberClient::new(channel).status(StatusRequest {}).await.ok()?.into_inner();
-        Some(Answer { objection: refusal.and_then(|it| objection(it, &status)), status })
+        let peers = status.plan_connected.iter().filter(|&&it| it < u128::BITS);
+        let links = peers.map(|&it| MemberId(it as u8)).collect();
+        Some(Answer { objection: refusal.and_then(|it| objection(it, &status)), status, links })
     };
     timeout(ANSWER_TIME, calls).await.ok()?
 }
