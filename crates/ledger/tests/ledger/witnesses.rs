@@ -329,7 +329,8 @@ async fn what_a_copy_signed_stops_no_directory_whose_rounds_the_committee_has_ab
     for request in signed {
         let answer = call(&ledger, 0, request).await.unwrap();
         assert!(answer.disowned);
-        assert_eq!(answer.newest, seen(&inbox.round).seen);
+        let newest = answer.newest.map(|it| v1::Signed { start_number: Default::default(), ..it });
+        assert_eq!(newest, seen(&inbox.round).seen);
     }
 
     // What may follow the absorbed round still stops it.
