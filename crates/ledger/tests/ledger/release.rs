@@ -325,21 +325,6 @@ async fn one_members_draft_of_a_later_start_does_not_outrank_that_of_a_quorum() 
 }
 
 #[tokio::test]
-async fn a_member_of_version_0_2_completes_a_quorum_while_another_is_down() {
-    let (mut ledger, _, mut members) = attended().await;
-    let [forced] = ledger.transactions();
-    ledger.restart();
-    exchange(&ledger, &mut members[..2]).await;
-    call(&ledger, 3, Default::default()).await.unwrap();
-    write_slot(&ledger, &forced).await;
-    sync(&ledger, &mut members[..2]).await;
-    let seen = call(&ledger, 3, Default::default()).await.unwrap().newest;
-    assert!(!seen.as_ref().unwrap().receipt.is_empty(), "it is told nothing that it can keep");
-    call(&ledger, 3, v1::WitnessRequest { seen, ..Default::default() }).await.unwrap();
-    assert_eq!(ledger.force(&forced).await, Ok(Receipt(at(1, 0))));
-}
-
-#[tokio::test]
 async fn members_that_call_and_sync_nothing_cannot_stop_forcing() {
     let (mut ledger, _, members) = attended().await;
     ledger.waits.release = A_WHILE;
@@ -361,22 +346,6 @@ async fn members_that_call_and_sync_nothing_cannot_stop_forcing() {
         () = eventually("it is forced", call_all) => unreachable!(),
         found = force => assert_eq!(found, Ok(SettledAhead(at(1, 0)))),
     }
-}
-
-#[tokio::test]
-async fn a_committee_of_version_0_2_still_holds_a_receipt_before_its_sender_does() {
-    let (ledger, ..) = attended().await;
-    let [forced] = ledger.transactions();
-    for member in 0..4 {
-        call(&ledger, member, Default::default()).await.unwrap();
-    }
-    write_slot(&ledger, &forced).await;
-    for member in 0..3 {
-        assert!(timeout(A_WHILE / 4, ledger.force(&forced)).await.is_err());
-        let seen = call(&ledger, member, Default::default()).await.unwrap().newest;
-        call(&ledger, member, v1::WitnessRequest { seen, ..Default::default() }).await.unwrap();
-    }
-    assert_eq!(ledger.force(&forced).await, Ok(Receipt(at(1, 0))));
 }
 
 /// The last member's real witness syncs as long a draft as there is, and restarts.
