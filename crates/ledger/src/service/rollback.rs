@@ -141,8 +141,7 @@ impl Ledger {
         };
         let judged =
             self.judge_or_catch_up(seen, judge, format!("a receipt for slot {slot}")).await?;
-        // Members of version 0.2.0 get a receipt before it is released.
-        if judged == Shown::Known && is_present && !self.release.awaits_upgrade() {
+        if judged == Shown::Known && is_present {
             self.release.raise(slot.plus(1));
         }
         Ok(judged)

@@ -88,8 +88,7 @@ impl Ledger {
     async fn until_news_for(&self, party: Party, call: &Call) {
         let (mut tip, mut released) = (self.tip.clone(), self.release.subscribe());
         let (reach, open) = (self.reach(call), call.seen.number().next());
-        let is_told_early = matches!(party, Party::Member(_))
-            && (call.keeps_drafts || self.release.awaits_upgrade());
+        let is_told_early = matches!(party, Party::Member(_));
         let written = async {
             _ = tip.wait_for(|tip| tip.written > reach).await;
             if !is_told_early {
@@ -113,13 +112,10 @@ impl Ledger {
         // Until its own wait is over, this may be an old copy.
         let has_started = matches!(self.wait_for_start_delay().now_or_never(), Some(Ok(())));
         let is_member = matches!(connection.party, Party::Member(_));
-        let (mut released, written) = (self.release.position(), self.tip.borrow().written);
-        if released > written || (is_member && !call.keeps_drafts && self.release.awaits_upgrade())
-        {
-            released = written;
-        }
+        let (released, written) = (self.release.position(), self.tip.borrow().written);
+        let released = released.min(written);
         // One that is disowned empties its backup, and would hold a draft without its transactions.
-        let limit = match is_member && call.keeps_drafts && !is_disowned {
+        let limit = match is_member && !is_disowned {
             true => {
                 written.min(Position { round: released.round.plus(Draft::MAX_ROUNDS), offset: 0 })
             }
@@ -129,7 +125,7 @@ impl Ledger {
         let round = self.round_before(connection, released).await?;
         // The new draft continues the member's last, and takes its place, so it must rank as high.
         let rank = call.rank().max(*self.release.rank.borrow());
-        let number = (is_member && call.keeps_drafts).then(|| self.release.start_number());
+        let number = is_member.then(|| self.release.start_number());
         let sign = move |ledger: &Self| {
             let network = ledger.committee().network();
             let start_number = number.map(|it| StartNumber::sign(network, it, &ledger.key));
