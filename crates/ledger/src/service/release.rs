@@ -40,8 +40,6 @@ struct Heard {
     synced: Position,
     /// Silence alone does not end this, as the ledger itself may have been paused.
     is_present: bool,
-    /// A member of version 0.2.0 does not.
-    keeps_drafts: bool,
     /// The number of this start that it has synced, if any.
     number: Option<u64>,
     /// The number that it has synced, of whichever start.
@@ -69,20 +67,16 @@ impl Members {
         Self { epoch, quorum: committee.quorum(), heard, expects_all, number }
     }
 
-    /// How many are present, and how many of those keep drafts.
-    fn present(&self) -> (usize, usize) {
-        let keep_drafts = self.heard.iter().filter_map(|heard| match heard {
-            Some(heard) => heard.is_present.then_some(heard.keeps_drafts),
-            None => self.expects_all.then_some(true),
-        });
-        (keep_drafts.clone().count(), keep_drafts.filter(|&it| it).count())
+    /// How many are present.
+    fn present(&self) -> usize {
+        self.heard.iter().filter(|it| it.map_or(self.expects_all, |it| it.is_present)).count()
     }
 
     /// How far a quorum has synced, or all the members that are present if they are fewer. `None` if
     /// none is present.
     fn synced(&self) -> Option<Position> {
-        let needs_rank = self.present().1 >= self.quorum;
-        let counted = |it: &Heard| match needs_rank && it.keeps_drafts && it.rank < self.number {
+        let needs_rank = self.present() >= self.quorum;
+        let counted = |it: &Heard| match needs_rank && it.rank < self.number {
             true => Position::default(),
             false => it.synced,
         };
@@ -209,7 +203,6 @@ impl Release {
                 at: Instant::now(),
                 synced,
                 is_present: true,
-                keeps_drafts: call.keeps_drafts,
                 number: own.map(|it| it.number),
                 any_number: call.start_number.as_ref().map_or(0, |it| it.number),
                 rank: call.rank(),
@@ -222,14 +215,6 @@ impl Release {
             // Under the lock, so that a member that has lost its disk no longer counts once it has called.
             self.raise(members.synced().unwrap_or_default());
         }
-    }
-
-    /// Whether members of version 0.2.0 are present, and the others are too few to sync a draft. Faulty
-    /// members cannot claim that while a quorum of honest ones is present.
-    pub(super) fn awaits_upgrade(&self) -> bool {
-        let members = self.members();
-        let (present, upgraded) = members.present();
-        upgraded < members.quorum.min(present)
     }
 
     /// Releases all before `overdue`, whether or not members have it.
