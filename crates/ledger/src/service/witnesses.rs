@@ -61,7 +61,6 @@ pub(super) struct Call {
     /// The caller has shown a retired key's draft instead, which it must forget (H7).
     pub(super) has_retired_draft: bool,
     pub(super) start_number: Option<StartNumber>,
-    pub(super) keeps_drafts: bool,
     pub(super) header: Option<CertifiedHeader>,
     pub(super) wanted: Option<Wanted>,
     /// The answer may wait for news.
