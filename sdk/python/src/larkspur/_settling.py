@@ -123,12 +123,16 @@ class Settling(LedgerCalls):
         for number, each in enumerate(held):
             expect_preconfirmation(each)
             by_height.setdefault(each.certified.header.height, []).append(number)
-        heights, done = sorted(by_height), 0
+        heights, done, newest = sorted(by_height), 0, None
         proofs: list[SettlementProof | None] = [None] * len(held)
         while done < len(heights):
             answer = await self._header_paths(heights[done : done + _MAX_SETTLE_HEIGHTS])
             if answer is None:
-                newest = await self.final_round()
+                if not newest:
+                    newest = await self.final_round()
+                    # Only a round below that height shows what a restart has kept above it.
+                    if newest and newest.settled_height >= heights[done]:
+                        continue
                 for number in (number for height in heights[done:] for number in by_height[height]):
                     proofs[number] = await self._check_unsettled(held[number], newest)
                 await self._restarts.look(newest)
@@ -151,10 +155,11 @@ class Settling(LedgerCalls):
     async def reanchor(self, old: Sequence[bytes]) -> list[SettlementProof | None]:
         """A settlement proof under the ledger's present key, for each `.lksp` or `.lkpc` file.
 
-        It is None for one that the ledger does not prove: a forged one, or one that has not settled
-        yet. The old files need not verify against the pinned committee.
+        It is None for one that the ledger does not prove: a forged or damaged one, or one that has
+        not settled yet. The old files need not verify against the pinned committee.
         """
-        claims = [claim_of(each) for each in old]
+        read = [claim_of(each) for each in old]
+        claims = [claim for claim in read if claim]
         await self.refresh_committees()
         proofs = await reanchor(
             claims,
@@ -162,7 +167,8 @@ class Settling(LedgerCalls):
             self._check_settled,
         )
         pairs = zip(proofs, claims, strict=True)
-        return [proof or await self._settled_in_place(*claim) for proof, claim in pairs]
+        found = iter([proof or await self._settled_in_place(*claim) for proof, claim in pairs])
+        return [next(found) if claim else None for claim in read]
 
     async def _check_settled(self, header: Header) -> None:
         """For a header that a path has proved. Its epoch may have begun since the last refresh."""
