@@ -20,6 +20,6 @@ Having members keep a digest of released slots would be exact, but the files tha
 **Cost.** A catch-up holds up to one inbox (6 MiB) in memory for each lost run that signed slots of the open round, and asks for them again after a restart.
 It takes 2 s longer if at most f members hold the last receipt. With rival chains to one receipt it waits until f+1 members are behind one.
 
-**What is left.** The lull is a timing assumption. If every honest holder withholds its slots for 2 s after the waits for members, a liar's chain to the same receipt is the only one.
+**What is left.** The lull is a timing assumption. If no honest member offers the true slots within 2 s after the waits for members, a liar's chain to the same receipt is the only one, and is taken (`known_issue_rival_slots_that_lead_to_a_receipt_are_taken_if_nobody_offers_the_true_ones`). Refusing it would also keep a ledger down whose only true copy of the slots is with fewer than f+1 members.
 
 **Tests.** In `lying_witnesses.rs`: the three `slots_of_an_earlier_run_do_not_...`, `rival_slots_do_not_make_a_copy_forget_the_drafts_of_honest_members` and `a_longer_draft_whose_slots_are_withheld_does_not_hide_those_of_the_same_run`.

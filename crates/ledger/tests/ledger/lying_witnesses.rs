@@ -86,6 +86,19 @@ async fn slots_of_an_earlier_run_do_not_pass_for_released_though_the_last_matche
     }
 }
 
+/// To the ledger, the honest members might as well have lost their backups.
+#[tokio::test]
+#[should_panic(expected = "the payment has lost its slot")]
+async fn known_issue_rival_slots_that_lead_to_a_receipt_are_taken_if_nobody_offers_the_true_ones() {
+    let mut story = TwoLosses::new().await;
+    exchange(&story.ledger, &mut story.honest).await;
+    story.honest.iter_mut().for_each(|it| it.backup = Default::default());
+    story.liar.draft.clear();
+    story.liar.seen = story.honest[0].seen.clone();
+    story.restore().await;
+    story.assert_payment_is(Receipt(at(1, 0))).await;
+}
+
 #[tokio::test]
 async fn slots_of_an_earlier_run_do_not_mark_a_copy_that_passes_their_round_again() {
     for copy_has_slots in [false, true] {
