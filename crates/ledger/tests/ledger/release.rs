@@ -20,20 +20,20 @@ use crate::{
 };
 
 /// Time for an answer that must not come.
-const A_WHILE: Duration = Duration::from_secs(1);
+pub const A_WHILE: Duration = Duration::from_secs(1);
 
 /// A member that makes one call at a time, so that a test decides exactly what it has heard.
 #[derive(Clone)]
-struct Member {
-    number: u8,
-    seen: v1::Signed,
-    draft: Bytes,
-    backup: v1::Excerpt,
+pub struct Member {
+    pub number: u8,
+    pub seen: v1::Signed,
+    pub draft: Bytes,
+    pub backup: v1::Excerpt,
 }
 
 impl Member {
     /// Calls once, and keeps the answer. If it `offers`, an old copy gets its whole backup.
-    async fn exchange(&mut self, ledger: &TestLedger, offers: bool) -> v1::WitnessResponse {
+    pub async fn exchange(&mut self, ledger: &TestLedger, offers: bool) -> v1::WitnessResponse {
         let request = v1::WitnessRequest {
             wanted: Some(v1::Wanted { round: 1, slot: Some(at(1, 0).into()) }),
             excerpt: offers.then(|| self.backup.clone()),
@@ -48,18 +48,18 @@ impl Member {
     }
 
     /// Says that it has synced its last answer, and loses the next.
-    async fn acknowledge(&self, ledger: &TestLedger) {
+    pub async fn acknowledge(&self, ledger: &TestLedger) {
         call(ledger, self.number, self.request()).await.unwrap();
     }
 
-    fn request(&self) -> v1::WitnessRequest {
+    pub fn request(&self) -> v1::WitnessRequest {
         let (seen, draft) = (Some(self.seen.clone()), self.draft.clone());
         v1::WitnessRequest { seen, draft, keeps_drafts: true, ..Default::default() }
     }
 }
 
 /// A ledger that never tires of waiting for a quorum, a copy of it, and four members that have called.
-async fn attended() -> (TestLedger, Snapshot, [Member; 4]) {
+pub async fn attended() -> (TestLedger, Snapshot, [Member; 4]) {
     let mut ledger = TestLedger::new();
     ledger.waits.release = BY_HAND;
     ledger.restart();
@@ -72,7 +72,7 @@ async fn attended() -> (TestLedger, Snapshot, [Member; 4]) {
     (ledger, old, members)
 }
 
-async fn exchange(ledger: &TestLedger, members: &mut [Member]) {
+pub async fn exchange(ledger: &TestLedger, members: &mut [Member]) {
     for member in members {
         member.exchange(ledger, true).await;
     }
@@ -91,7 +91,7 @@ async fn sync_start_number(ledger: &TestLedger, members: &mut [Member]) {
 }
 
 /// Each syncs the draft and says so. None learns that it was released.
-async fn sync(ledger: &TestLedger, members: &mut [Member]) {
+pub async fn sync(ledger: &TestLedger, members: &mut [Member]) {
     sync_start_number(ledger, members).await;
     exchange(ledger, members).await;
     for member in members {
@@ -100,7 +100,7 @@ async fn sync(ledger: &TestLedger, members: &mut [Member]) {
 }
 
 /// Gives it a slot, for a sender who leaves before the receipt.
-async fn write_slot(ledger: &TestLedger, transaction: &Transaction) {
+pub async fn write_slot(ledger: &TestLedger, transaction: &Transaction) {
     let before = ledger.metric("forced_transactions_total").await;
     let is_written = async || ledger.metric("forced_transactions_total").await > before;
     tokio::select! {
@@ -109,17 +109,17 @@ async fn write_slot(ledger: &TestLedger, transaction: &Transaction) {
     }
 }
 
-async fn write_round(ledger: &TestLedger) {
+pub async fn write_round(ledger: &TestLedger) {
     ledger.admin("POST /stall").await;
     ledger.admin("POST /resume").await;
 }
 
-fn start_on(ledger: &mut TestLedger, old: &Snapshot) {
+pub fn start_on(ledger: &mut TestLedger, old: &Snapshot) {
     old.put_back(ledger);
     ledger.start().unwrap();
 }
 
-async fn catch_up(ledger: &TestLedger, members: &mut [Member]) {
+pub async fn catch_up(ledger: &TestLedger, members: &mut [Member]) {
     eventually("it catches up", async || {
         exchange(ledger, members).await;
         ledger.metric("catching_up").await == 0
@@ -325,21 +325,6 @@ async fn one_members_draft_of_a_later_start_does_not_outrank_that_of_a_quorum() 
 }
 
 #[tokio::test]
-async fn a_member_of_version_0_2_completes_a_quorum_while_another_is_down() {
-    let (mut ledger, _, mut members) = attended().await;
-    let [forced] = ledger.transactions();
-    ledger.restart();
-    exchange(&ledger, &mut members[..2]).await;
-    call(&ledger, 3, Default::default()).await.unwrap();
-    write_slot(&ledger, &forced).await;
-    sync(&ledger, &mut members[..2]).await;
-    let seen = call(&ledger, 3, Default::default()).await.unwrap().newest;
-    assert!(!seen.as_ref().unwrap().receipt.is_empty(), "it is told nothing that it can keep");
-    call(&ledger, 3, v1::WitnessRequest { seen, ..Default::default() }).await.unwrap();
-    assert_eq!(ledger.force(&forced).await, Ok(Receipt(at(1, 0))));
-}
-
-#[tokio::test]
 async fn members_that_call_and_sync_nothing_cannot_stop_forcing() {
     let (mut ledger, _, members) = attended().await;
     ledger.waits.release = A_WHILE;
@@ -361,22 +346,6 @@ async fn members_that_call_and_sync_nothing_cannot_stop_forcing() {
         () = eventually("it is forced", call_all) => unreachable!(),
         found = force => assert_eq!(found, Ok(SettledAhead(at(1, 0)))),
     }
-}
-
-#[tokio::test]
-async fn a_committee_of_version_0_2_still_holds_a_receipt_before_its_sender_does() {
-    let (ledger, ..) = attended().await;
-    let [forced] = ledger.transactions();
-    for member in 0..4 {
-        call(&ledger, member, Default::default()).await.unwrap();
-    }
-    write_slot(&ledger, &forced).await;
-    for member in 0..3 {
-        assert!(timeout(A_WHILE / 4, ledger.force(&forced)).await.is_err());
-        let seen = call(&ledger, member, Default::default()).await.unwrap().newest;
-        call(&ledger, member, v1::WitnessRequest { seen, ..Default::default() }).await.unwrap();
-    }
-    assert_eq!(ledger.force(&forced).await, Ok(Receipt(at(1, 0))));
 }
 
 /// The last member's real witness syncs as long a draft as there is, and restarts.
