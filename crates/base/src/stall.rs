@@ -20,7 +20,7 @@ pub enum Lack {
     NextBatch(Height),
     /// A good copy of a damaged batch.
     Repair(Height),
-    /// A round that its log has absorbed, and so is final.
+    /// A round that is final.
     Round(Round),
 }
 
