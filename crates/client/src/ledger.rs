@@ -94,6 +94,12 @@ impl Client {
         let id = *transaction.id();
         let had_expired = id.expiry_ms() < now_ms();
         let forced = self.node()?.force(transaction.clone()).await;
+        if forced.as_ref().is_err_and(|it| it.code == Code::Oversized)
+            && self.fits_a_later_epoch(transaction).await
+        {
+            let why = "the contract does not have the committee yet that allows this payload";
+            return Err(Refusal::new(Code::CatchingUp, why).into());
+        }
         let is_called_expired = forced.as_ref().is_err_and(|it| it.code == Code::Expired);
         // The contract sees only headers, so it cannot tell that a transaction is in the log.
         let inclusion = if is_called_expired || (forced.is_ok() && had_expired) {
@@ -119,6 +125,13 @@ impl Client {
         let slot = forced?;
         // A slot that the settled head has passed may be void.
         inclusion.map(|_| Forced::Accepted(unsigned_receipt(id, slot)))
+    }
+
+    /// The contract keeps an epoch's limits until the header that closes it is posted.
+    async fn fits_a_later_epoch(&self, transaction: &Transaction) -> bool {
+        _ = self.refresh_committees().await;
+        let newest = self.committees().newest().clone();
+        newest.epoch() > 1 && transaction.check_fits(&newest).is_ok()
     }
 
     /// A healthy follower says `catching_up` for a moment whenever a round closes.
