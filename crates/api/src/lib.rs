@@ -56,6 +56,8 @@ pub const HEARTBEATS_HEADER: &str = "larkspur-heartbeats";
 /// with what is on its own disk, unless the network keeps fewer copies (W28). It is for readers that have
 /// other sources, such as members in standby, whom that one may be waiting for.
 pub const STANDBY_HEADER: &str = "larkspur-standby";
+/// A `Ledger.Read` with this metadata also gets a follower's certified batches that are not settled (U8).
+pub const UNSETTLED_HEADER: &str = "larkspur-unsettled";
 /// With this key in its metadata, a `Follow` call for the settled log's headers gets those of ML-DSA with no signers.
 // Saves 70 kB a header with 31 members. Off unless asked for, as such a header proves nothing alone. Ask
 // for it to check headers against a round's `settled_digest` (journal 2900).

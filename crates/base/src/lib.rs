@@ -97,6 +97,12 @@ pub trait BaseLedger: Send + Sync {
     /// Does this role's part in getting `log` settled. It outlasts any failure of the ledger.
     fn run_poster(&self, log: WholeBatches, role: Role) -> BoxFuture<'static, Infallible>;
 
+    /// Whoever serves [`Base::batches`], if it also gives certified batches that are not posted yet. It
+    /// may have the last copy of those.
+    fn certified_batches(&self) -> Option<Arc<dyn Batches>> {
+        None
+    }
+
     /// Metrics that only this kind of ledger has.
     fn gauges(&self) -> Vec<Gauge> {
         Vec::new()

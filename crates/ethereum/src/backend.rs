@@ -9,24 +9,21 @@ use std::{
 };
 
 use futures::{
-    FutureExt, StreamExt, TryFutureExt, TryStreamExt,
+    FutureExt, StreamExt, TryFutureExt,
     future::BoxFuture,
     stream::{self, BoxStream},
 };
-use larkspur_api::{
-    Channel, ChannelError, Code, Refusal, ledger_client,
-    v1::{self, ledger_client::LedgerClient},
-};
+use larkspur_api::{ChannelError, Refusal};
 use larkspur_base::{Backend, Base, BaseLedger, Batches, Gauge, Monitor, Node, Role, WholeBatches};
 use larkspur_client::EthereumNode;
-use larkspur_proof::{
-    Batch, Committee, FinalRound, Height, Inbox, Round, RoundHeader, codec::Codec,
-};
+use larkspur_proof::{Committee, FinalRound, Inbox, Round, RoundHeader};
 use larkspur_store::Error as StoreError;
-use tokio::{sync::watch, task::spawn_blocking, time::sleep};
+use tokio::{sync::watch, time::sleep};
 
 use crate::{
-    Ethereum, monitor,
+    Error, Ethereum,
+    follower::Follower,
+    monitor,
     poster::{self, Figures},
 };
 
@@ -45,30 +42,35 @@ impl Backend for Ethereum {
 
     fn connect(&self, node: Node<'_>) -> Result<Base, ChannelError> {
         let (kept, figures) = Default::default();
-        let ledger = Arc::new(Ledger { node: self.clone(), kept, figures });
-        Ok(Base { ledger, batches: Arc::new(Follower(ledger_client(node.url)?)) })
+        let follower = Follower::at(node.url)?;
+        let batches = Arc::new(follower.clone());
+        Ok(Base {
+            ledger: Arc::new(Ledger { node: self.clone(), follower, kept, figures }),
+            batches,
+        })
     }
 }
 
 struct Ledger {
     node: Ethereum,
+    follower: Follower,
     kept: watch::Sender<Option<FinalRound>>,
     figures: Arc<Figures>,
 }
 
 impl BaseLedger for Ledger {
     fn rounds(&self, from: Round) -> BoxStream<'static, Inbox> {
-        let next = |(node, round): (Ethereum, Round)| async move {
+        let next = |(node, follower, round): (Ethereum, Follower, Round)| async move {
             let mut trouble = monitor::Trouble::default();
             loop {
-                let inbox = async { node.inbox_at(node.finalized().await?, round).await }.await;
+                let inbox = final_inbox(&node, &follower, round).await;
                 if let Some(Some(inbox)) = trouble.note("read a round", inbox) {
-                    return Some((inbox, (node, round.next())));
+                    return Some((inbox, (node, follower, round.next())));
                 }
                 sleep(node.pause()).await;
             }
         };
-        stream::unfold((self.node.clone(), from.max(Round(1))), next).boxed()
+        stream::unfold((self.node.clone(), self.follower.clone(), from.max(Round(1))), next).boxed()
     }
 
     fn newest_round(&self) -> BoxFuture<'_, Result<Option<FinalRound>, Refusal>> {
@@ -107,7 +109,8 @@ impl BaseLedger for Ledger {
     }
 
     fn run_monitor(&self, monitor: Monitor) -> BoxFuture<'static, Infallible> {
-        monitor::run(self.node.clone(), monitor, self.kept.clone()).boxed()
+        monitor::run(self.node.clone(), self.follower.with_unsettled(), monitor, self.kept.clone())
+            .boxed()
     }
 
     /// Whoever has no account posts nothing. Members have none.
@@ -117,24 +120,26 @@ impl BaseLedger for Ledger {
             .boxed()
     }
 
+    fn certified_batches(&self) -> Option<Arc<dyn Batches>> {
+        Some(Arc::new(self.follower.with_unsettled()))
+    }
+
     fn gauges(&self) -> Vec<Gauge> {
         self.node.account.as_ref().map(|_| self.figures.gauges()).unwrap_or_default()
     }
 }
 
-/// The follower that serves the ledger's reads. The contract has no batches.
-struct Follower(LedgerClient<Channel>);
-
-impl Batches for Follower {
-    fn read(&self, from: Height, count: u32) -> BoxStream<'static, Result<Batch, Refusal>> {
-        let (mut client, request) =
-            (self.0.clone(), v1::ReadRequest { from_height: from.0, count });
-        let call =
-            async move { Ok(client.read(request).await?.into_inner().map_err(Refusal::from)) };
-        let decode = |read: v1::ReadResponse| async {
-            let batch = spawn_blocking(|| Batch::from_bytes(read.batch)).await;
-            Ok(batch.map_err(|_| Code::ShuttingDown)??)
-        };
-        call.try_flatten_stream().and_then(decode).take(count as usize).boxed()
+/// From the node's events, the archives or the follower. The node always vouches for it (U2).
+async fn final_inbox(
+    node: &Ethereum,
+    follower: &Follower,
+    round: Round,
+) -> Result<Option<Inbox>, Error> {
+    let at = node.finalized().await?;
+    let Some(digest) = node.digest_at(at, round).await? else { return Ok(None) };
+    match node.inbox_with_digest(at, round, digest).await {
+        Err(error) => follower.inbox(round, digest).await.ok_or(error),
+        inbox => inbox,
     }
+    .map(Some)
 }

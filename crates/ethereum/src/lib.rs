@@ -11,6 +11,7 @@ mod contract;
 mod error;
 mod events;
 mod fees;
+mod follower;
 mod monitor;
 mod node;
 mod poster;

@@ -3,11 +3,14 @@
 use std::{
     convert::Infallible,
     mem::discriminant,
+    sync::Arc,
     time::{Duration, SystemTime},
 };
 
 use larkspur_base::{Finding, LastPosted, Monitor};
-use larkspur_proof::{CertifiedHeader, FinalRound, Header, Round, RoundHeader, codec::Codec};
+use larkspur_proof::{
+    CertifiedHeader, Digest, FinalRound, Header, Height, Round, RoundHeader, codec::Codec,
+};
 use larkspur_store::Reader;
 use tokio::{
     sync::watch,
@@ -18,6 +21,7 @@ use tokio::{
 use crate::{
     Error, Ethereum,
     contract::Settlement,
+    follower::Follower,
     node::Block,
     rounds::{false_answer, lost_event},
 };
@@ -31,6 +35,7 @@ const MAX_AHEAD: Duration = Duration::from_secs(12);
 
 pub async fn run(
     node: Ethereum,
+    follower: Follower,
     monitor: Monitor,
     kept: watch::Sender<Option<FinalRound>>,
 ) -> Infallible {
@@ -51,9 +56,10 @@ pub async fn run(
         // A node that has no finalized state may still show the last post.
         if !now.is_mismatched {
             let known = monitor.posted.borrow().header.clone();
-            if let Some(posted) =
-                reading.note("read the last post", last_posted(&node, known, &mut start).await)
-            {
+            if let Some(posted) = reading.note(
+                "read the last post",
+                last_posted(&node, (&monitor.log, &follower), known, &mut start).await,
+            ) {
                 monitor.posted.send_replace(posted);
             }
         }
@@ -92,6 +98,7 @@ async fn newest_header(log: Reader) -> Option<Header> {
 /// It proves itself, so it may come from a block that is not final.
 async fn last_posted(
     node: &Ethereum,
+    (log, follower): (&Reader, &Follower),
     known: Option<CertifiedHeader>,
     start: &mut Start,
 ) -> Result<LastPosted, Error> {
@@ -106,10 +113,30 @@ async fn last_posted(
         return Ok(LastPosted { header: known, is_current, clock_ms: None });
     }
     let blocks = (tip.postedInBlock, tip.postedInBlock);
-    let event = node.events::<Settlement::Posted>(tip.height, blocks).await?.pop();
-    let header =
-        Codec::from_bytes(event.ok_or_else(lost_event)?.certified.0).map_err(false_answer)?;
+    let event = node.events::<Settlement::Posted>(tip.height, blocks).await;
+    let header = match event.and_then(|mut events| events.pop().ok_or_else(lost_event)) {
+        Ok(event) => Codec::from_bytes(event.certified.0).map_err(false_answer)?,
+        Err(error) => {
+            let posted = (Height(tip.height), Digest(tip.digest.0));
+            stored_header(log.clone(), follower, posted).await.ok_or(error)?
+        }
+    };
     Ok(LastPosted { header: Some(header), is_current, clock_ms: None })
+}
+
+/// After a long outage, the node may have dropped the event of the last post.
+async fn stored_header(
+    log: Reader,
+    follower: &Follower,
+    (height, digest): (Height, Digest),
+) -> Option<CertifiedHeader> {
+    let is_posted = |it: &Arc<CertifiedHeader>| it.header.digest() == digest;
+    let own = spawn_blocking(move || log.certified_header(height).ok()?).await.ok()?;
+    let found = match own.filter(is_posted) {
+        Some(own) => own,
+        None => follower.header(height).await.filter(is_posted)?,
+    };
+    Some(Arc::unwrap_or_clone(found))
 }
 
 /// When the monitor started. Only a block that was made later shows that the node has every earlier

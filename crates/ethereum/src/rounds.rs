@@ -134,13 +134,21 @@ impl Ethereum {
         Some(*self.archived_inbox(slot.round, digest).await?.entries.slot(slot.offset)?.id())
     }
 
-    pub(crate) async fn inbox_at(&self, at: Block, round: Round) -> Result<Option<Inbox>, Error> {
+    async fn inbox_at(&self, at: Block, round: Round) -> Result<Option<Inbox>, Error> {
         let Some(digest) = self.digest_at(at, round).await? else { return Ok(None) };
-        let inbox = match self.inbox_from_events(at, round, digest).await {
+        self.inbox_with_digest(at, round, digest).await.map(Some)
+    }
+
+    pub(crate) async fn inbox_with_digest(
+        &self,
+        at: Block,
+        round: Round,
+        digest: Digest,
+    ) -> Result<Inbox, Error> {
+        match self.inbox_from_events(at, round, digest).await {
             Err(error) => self.archived_inbox(round, digest).await.ok_or(error),
             inbox => inbox,
-        };
-        inbox.map(Some)
+        }
     }
 
     /// The contract keeps every round's digest, but a node may drop old events.

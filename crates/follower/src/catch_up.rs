@@ -71,6 +71,25 @@ pub async fn until_archive_has(shared: &Shared, next: Height) -> &Archive {
     }
 }
 
+/// The verified batches from `next` on that the follower at the ledger's URL has, settled or not: the
+/// members may all have lost them (U8). It asks only after a while. Drop it when the upstream gives one.
+pub async fn until_follower_has(shared: &Shared, next: Height) -> BoxStream<'static, Batch> {
+    let follower = shared.ledger.certified_batches();
+    let Some(follower) = follower.filter(|_| shared.config.upstream == Upstream::Members) else {
+        return future::pending().await;
+    };
+    loop {
+        sleep(STALL).await;
+        let mut run = verified(shared, supply::timed(follower.read(next, u32::MAX)), None);
+        if let Some(Ok(first)) = run.next().await
+            && first.header().height == next
+        {
+            let rest = run.scan((), |(), batch| future::ready(batch.ok()));
+            return stream::iter([first]).chain(rest).boxed();
+        }
+    }
+}
+
 async fn poll<'a>(
     shared: &Shared,
     archive: Option<&'a Archive>,

@@ -3,19 +3,19 @@
 
 mod custody;
 mod retractions;
+mod supply;
 
 use std::{
     convert::Infallible,
     sync::{Arc, atomic::Ordering::Relaxed},
 };
 
-use futures::StreamExt;
 use larkspur_archive::Unneeded;
 use larkspur_chain::slots;
 use larkspur_proof::{Batch, CertifiedHeader, FinalRound, Height, Inbox, Round, codec::Codec};
 use tokio::{sync::watch, time::sleep};
 
-use crate::{claims::Finding, config::Role, error::Error, shared::Shared};
+use crate::{catch_up::STALL, claims::Finding, config::Role, error::Error, shared::Shared};
 
 impl Shared {
     /// Checks the newest settlement at once, which needs nothing of the committee.
@@ -76,8 +76,15 @@ impl Shared {
             // A round that was read any sooner may be from a copy that has since been abandoned (G22c).
             self.tip_when(|tip| tip.round() >= round).await;
             self.awaited_round.store(round.0, Relaxed);
-            let inbox = self.ledger.rounds(round).next().await.expect("the stream never ends");
+            let inbox = tokio::select! {
+                inbox = self.inbox(round) => Some(inbox),
+                () = self.until_needless(round) => None,
+            };
             self.awaited_round.store(0, Relaxed);
+            let Some(inbox) = inbox else {
+                round = round.next();
+                continue;
+            };
             let (settled, closed_ms) =
                 (inbox.round.header.settled_height, inbox.round.header.closed_ms);
             let check = move |shared: &Self| {
@@ -101,6 +108,18 @@ impl Shared {
                 });
             }
             round = round.next();
+        }
+    }
+
+    /// Resolves after a while, if the log has a later round but not the start of this one's segment.
+    /// There is then nothing to check this round against, so it must not hold up the later ones.
+    async fn until_needless(self: &Arc<Self>, round: Round) {
+        self.tip_when(|tip| tip.round() > round).await;
+        loop {
+            sleep(STALL).await;
+            if let Ok(None) = self.off_thread(move |shared| shared.first_batch_of(round)).await {
+                return;
+            }
         }
     }
 

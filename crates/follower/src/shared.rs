@@ -60,6 +60,8 @@ pub struct Shared {
     /// Ids that expire before this may be in batches from before the oldest one here.
     pub unseen_ids_before_ms: OnceLock<u64>,
     pub final_round: RwLock<Option<FinalRound>>,
+    /// The rounds that it keeps to serve the settled log, if it does that.
+    pub own_rounds: OnceLock<Archive>,
     pub archiving: Option<Arc<Archiving>>,
     pub pruning: PruningGate,
     pub alarms: Alarms,
@@ -132,6 +134,7 @@ impl Shared {
             lacks_room: AtomicBool::default(),
             unseen_ids_before_ms: OnceLock::new(),
             final_round: RwLock::default(),
+            own_rounds: OnceLock::new(),
             archiving: config.archive.clone().map(|it| Arc::new(Archiving::new(it))),
             alarms: Alarms::open(data.join("alarms"))?,
             held: Held::open(data.join("held"), &known, MAX_HELD)?,

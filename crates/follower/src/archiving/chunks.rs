@@ -149,13 +149,15 @@ impl Archiver {
     /// (X4). Returns how many objects were repaired meanwhile.
     async fn read_back(&self, last: &Header) -> Result<u64, Failure> {
         self.archive().require_mark().await?;
-        let _shared = self.repairing.read().await;
+        let repairing = self.repairing.read().await;
         let (repairs, mut repaired) = (self.archive().repairs(), Round(0));
         let chunk = Chunk::of(last.height);
         let from = self.oldest_own().clamp(chunk.first(), chunk.last());
         if from == chunk.first() || self.archive().check_batches(from, last).await.is_err() {
             self.confirm(chunk).await?;
         }
+        // A round may never come, and chunks must be repaired meanwhile.
+        drop(repairing);
         while let Err(error) = self.archive().check_rounds_from(from).await {
             match error.object {
                 Object::Round(round) if error.fault.is_repairable() && round > repaired => {

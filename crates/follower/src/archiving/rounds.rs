@@ -1,8 +1,7 @@
 //! Writing the ledger's rounds (X5).
 
-use std::{convert::Infallible, time::Duration};
+use std::{convert::Infallible, pin::pin, time::Duration};
 
-use futures::StreamExt;
 use larkspur_archive::{Chunk, Error, Fault, Object};
 use larkspur_chain::Checkpoint;
 use larkspur_proof::{Height, Inbox, Round, RoundHeader, merkle::History};
@@ -12,6 +11,8 @@ use super::{Archiver, Failure, Item};
 
 /// A round that the ledger does not supply is reported this often.
 const REPORT_INTERVAL: Duration = Duration::from_secs(30);
+/// A repair of a round gives up after this long, so that the scrub goes on with other objects.
+const REPAIR_TIMEOUT: Duration = Duration::from_secs(120);
 
 impl Archiver {
     pub(super) async fn write_rounds(&self, in_head: Round) -> Infallible {
@@ -58,7 +59,8 @@ impl Archiver {
     /// Writes again a round that is missing, damaged or partial.
     pub(super) async fn repair_round(&self, round: Round) -> Result<(), Failure> {
         let repair = |inbox, before| self.archive().confirm_round(inbox, before);
-        self.store_round(round, None, repair).await
+        let repaired = timeout(REPAIR_TIMEOUT, self.store_round(round, None, repair)).await;
+        repaired.map_err(|_| Failure::NoRound(round))?
     }
 
     /// Calls `store` with the round and the tree before it, and repairs the headers that it needs. If
@@ -140,10 +142,10 @@ impl Archiver {
 
     /// It does not start again after a failure, as a long round may be slow to read.
     async fn inbox(&self, round: Round) -> Inbox {
-        let mut rounds = self.shared.ledger.rounds(round);
+        let mut read = pin!(self.shared.inbox(round));
         loop {
-            match timeout(REPORT_INTERVAL, rounds.next()).await {
-                Ok(inbox) => return inbox.expect("the stream never ends"),
+            match timeout(REPORT_INTERVAL, &mut read).await {
+                Ok(inbox) => return inbox,
                 Err(_) => self.report(&Failure::NoRound(round)),
             }
         }

@@ -25,8 +25,6 @@ const LEAST_BYTES: u64 = 1 << 20;
 const PAUSE_POLLS: u32 = 10;
 /// The most losses that are remembered. Others are logged, and tried again, once in each pass.
 const MAX_LOST: usize = 1_000;
-/// A ledger that is down must not hold up the repair of chunks for longer.
-const ROUND_TIMEOUT: Duration = Duration::from_secs(120);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// What is checked and repaired as a whole.
@@ -189,8 +187,7 @@ impl Archiver {
                 self.confirm(chunk).await?;
             }
             Item::Round(round) => {
-                let repaired = timeout(ROUND_TIMEOUT, self.repair_round(round)).await;
-                repaired.map_err(|_| Failure::NoRound(round))??;
+                self.repair_round(round).await?;
                 self.check_round(round).await?;
             }
         }

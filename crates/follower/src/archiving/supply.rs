@@ -190,7 +190,7 @@ fn peer_run(url: String, from: Height, count: u32) -> Run {
 }
 
 /// Ends a run with a failure at the first batch that is late.
-fn timed(run: Run) -> Run {
+pub fn timed(run: Run) -> Run {
     let next = async |mut run: Run| {
         let batch = timeout(BATCH_TIMEOUT, run.try_next()).await.map_err(|_| Code::Unreachable)?;
         Ok(batch?.map(|batch| (batch, run)))

@@ -10,7 +10,7 @@ use axum::{
 };
 use futures::{StreamExt, TryStreamExt, stream::BoxStream};
 use larkspur_api::{
-    Code, MAX_SUBMIT_BYTES, Refusal,
+    Code, MAX_SUBMIT_BYTES, Refusal, UNSETTLED_HEADER,
     server::{Connection, epochs, health_and_reflection, with_fallbacks},
     v1::{self, ledger_server},
 };
@@ -48,7 +48,7 @@ struct Document;
 
 pub(super) fn router(settled: &Arc<Settled>) -> Router {
     let document = Document::openapi().to_pretty_json().expect("the document is valid JSON");
-    let (health, known) = (settled.shared.clone(), settled.shared.clone());
+    let (health, known) = (settled.clone(), settled.shared.clone());
     let service = ledger_server::LedgerServer::new(Service(settled.clone()));
     let routes = http::router()
         .route("/v1/forced", post(async || read_only()))
@@ -58,7 +58,7 @@ pub(super) fn router(settled: &Arc<Settled>) -> Router {
         .merge(crate::http::handover_router(&settled.shared))
         .with_state(settled.clone())
         .merge(health_and_reflection(ledger_server::SERVICE_NAME, move || {
-            !health.alarms.cast_doubt()
+            !health.shared.alarms.cast_doubt() && health.is_level()
         }))
         .route_service(
             "/larkspur.v1.Ledger/{call}",
@@ -158,9 +158,15 @@ impl ledger_server::Ledger for Service {
 
     async fn read(&self, request: Request<v1::ReadRequest>) -> Result<Response<Self::ReadStream>> {
         let v1::ReadRequest { from_height, count } = *request.get_ref();
-        // An empty answer says that the batch is not settled.
-        self.0.has_reached(|newest| newest.settled_height.0 >= from_height).await?;
-        let batches = self.0.range(Connection::of(&request)?, Height(from_height), count)?;
+        let (connection, from) = (Connection::of(&request)?, Height(from_height));
+        let batches = if request.metadata().contains_key(UNSETTLED_HEADER) && self.0.can_give(from)
+        {
+            self.0.certified_range(connection, from, count)?
+        } else {
+            // An empty answer says that the batch is not settled.
+            self.0.has_reached(|newest| newest.settled_height >= from).await?;
+            self.0.range(connection, from, count)?
+        };
         Ok(Response::new(batches.map_ok(|batch| v1::ReadResponse { batch }).err_into().boxed()))
     }
 

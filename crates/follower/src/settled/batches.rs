@@ -68,7 +68,7 @@ impl Settled {
         newest: &RoundHeader,
     ) -> Result<Digest, Refusal> {
         let settling = self.rounds.settling(height, newest.round).await?;
-        Ok(settling.round.digest_at(height).ok_or(Code::Pruned)?)
+        Ok(settling.digest_at(height).ok_or(Code::Pruned)?)
     }
 
     /// The first batch that ends after `position`, which is behind the settled head of `newest`.

@@ -13,7 +13,7 @@ use tokio::task::spawn_blocking;
 use crate::{error::Error, shared::Shared};
 
 /// Half of the reads that the archives allow, so that other clients get their turn.
-const CHUNKS_AT_ONCE: usize = 4;
+pub const CHUNKS_AT_ONCE: usize = 4;
 
 /// `round`, which lists only later headers, with all from `from` on. It fails with `pruned` if
 /// neither the log nor an archive has them.

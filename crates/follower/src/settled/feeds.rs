@@ -79,6 +79,30 @@ impl Settled {
         Ok(batches.take(end.0.saturating_sub(from.0.max(1)) as usize).boxed())
     }
 
+    /// Whether the log has this batch, and no alarm casts doubt on it.
+    pub(super) fn can_give(&self, height: Height) -> bool {
+        let log = &self.shared.log;
+        (log.oldest_height().max(Height(1))..=log.head().height).contains(&height)
+            && !self.shared.alarms.cast_doubt()
+    }
+
+    /// The encodings of as many of `count` batches as the log has now, settled or not (U8).
+    pub(super) fn certified_range(
+        &self,
+        connection: Connection,
+        from: Height,
+        count: u32,
+    ) -> Result<Feed<Bytes>, Refusal> {
+        let (log, reader) = (self.shared.log.clone(), connection.clone());
+        let end = from.plus(count.into()).min(log.head().height.next());
+        let read = move |height| {
+            let (log, reader, payer) = (log.clone(), reader.clone(), reader.clone());
+            let read = move |log: &Log| Ok(payer.hold(log.batch_bytes(Height(height))?));
+            async move { log.read(&reader, read).await }
+        };
+        self.open(&connection, stream::iter(from.0..end.0).then(read))
+    }
+
     fn settled_height(&self) -> Height {
         self.newest_round().map_or(Height(0), |newest| newest.header.settled_height)
     }

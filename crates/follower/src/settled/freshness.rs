@@ -66,6 +66,11 @@ impl Settled {
         }
     }
 
+    /// Whether it can say that something is not final.
+    pub(super) fn is_level(&self) -> bool {
+        self.freshness.borrow().level().is_some()
+    }
+
     /// Whether its newest round is `far_enough`. It fails if it is too far behind to say no.
     pub(super) async fn has_reached(
         &self,

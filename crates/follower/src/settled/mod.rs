@@ -14,6 +14,7 @@ mod cache;
 mod earlier;
 mod feeds;
 mod freshness;
+mod gaps;
 mod keeper;
 mod proofs;
 mod rebuild;
@@ -70,6 +71,7 @@ pub async fn run(
     let directory = Location::Directory(config.data.join("settled"));
     let own = Archive::new(directory.open(Access::Write, |_| None)?, config.committee.clone());
     let archives: Archives = config.archive.iter().chain(&config.read_archive).cloned().collect();
+    _ = shared.own_rounds.set(own.clone());
     let mut rounds = Rounds::new(own, archives.clone());
     rounds.rebuilder = Some(rebuild::Rebuilder::new(shared.clone()));
     let (newest, freshness, indexed_from_ms) = Default::default();

@@ -22,8 +22,7 @@ impl Settled {
             return Ok(None);
         };
         let proving = self.rounds.settling(heights[0], newest.header.round).await?;
-        let listed = heights.iter().take_while(|&&it| proving.round.digest_at(it).is_some());
-        let paths = Vec::from_iter(listed.map(|height| proving.tree.path(height.0 - 1)));
+        let paths = Vec::from_iter(heights.iter().map_while(|&height| proving.path(height)));
         if paths.is_empty() {
             return Err(Code::Pruned.into());
         }

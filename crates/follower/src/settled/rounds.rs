@@ -5,12 +5,16 @@ use std::sync::Arc;
 
 use larkspur_api::{Code, Refusal};
 use larkspur_archive::{Archive, Archives, Fault, SettlingRound};
-use larkspur_proof::{Digest, Height, Round, RoundHeader, merkle::Suffix};
+use larkspur_proof::{
+    Digest, Height, Round, RoundHeader,
+    merkle::{Path, Suffix},
+};
 
 use super::{
     cache::Cache,
     earlier::listing_from,
     first_where,
+    gaps::SparseTree,
     rebuild::Rebuilder,
     search::{Found, first_among, first_around_gaps, gave_up},
     unless_pruned,
@@ -25,15 +29,29 @@ const CACHED_HEADERS_BYTES: usize = 1 << 20;
 /// A round, ready to give the paths of the headers that it adds to the settled log.
 pub struct Proving {
     pub round: SettlingRound,
-    pub tree: Suffix,
+    tree: Suffix,
+    /// For the headers that it does not list, because a chunk after them is lost.
+    before_gap: Option<SparseTree>,
 }
 
 impl Proving {
+    pub fn digest_at(&self, height: Height) -> Option<Digest> {
+        self.round.digest_at(height).or_else(|| Some(self.before_gap.as_ref()?.prove(height)?.0))
+    }
+
+    pub fn path(&self, height: Height) -> Option<Path> {
+        match self.round.digest_at(height) {
+            Some(_) => Some(self.tree.path(height.0 - 1)),
+            None => Some(self.before_gap.as_ref()?.prove(height)?.1),
+        }
+    }
+
     /// About its memory: a digest, a leaf and a node for each header, and as much for each forced entry.
     fn bytes(&self) -> usize {
         let forced = &self.round.inbox.entries;
         let hashes = 3 * (self.round.digests.len() + forced.count() as usize);
-        (8 << 10) + hashes * size_of::<Digest>() + forced.bytes()
+        let before_gap = self.before_gap.as_ref().map_or(0, SparseTree::bytes);
+        (8 << 10) + hashes * size_of::<Digest>() + forced.bytes() + before_gap
     }
 }
 
@@ -90,8 +108,17 @@ impl Rounds {
     }
 
     async fn cache(&self, round: SettlingRound) -> Result<Arc<Proving>, Refusal> {
+        self.cache_with(round, None).await
+    }
+
+    async fn cache_with(
+        &self,
+        round: SettlingRound,
+        before_gap: Option<SparseTree>,
+    ) -> Result<Arc<Proving>, Refusal> {
         let number = round.header().round;
-        let build = || Proving { tree: Suffix::new(&round.before, &round.digests), round };
+        let build =
+            || Proving { tree: Suffix::new(&round.before, &round.digests), round, before_gap };
         let proving = Arc::new(tokio::task::spawn_blocking(build).await.map_err(Error::from)?);
         self.rounds.insert(number, proving.clone(), proving.bytes());
         Ok(proving)
@@ -144,7 +171,7 @@ impl Rounds {
             };
         }
         let own = self.get(number).await?;
-        if own.round.digest_at(height).is_some() {
+        if own.digest_at(height).is_some() {
             return Ok(own);
         }
         // A follower that began midway lists only the later headers of its first round.
@@ -162,9 +189,28 @@ impl Rounds {
                 self.list_digests(long, height).await
             }
             None if let Some(Rebuilder { shared, .. }) = &self.rebuilder => {
-                self.cache(listing_from(shared, &self.archives, &own.round, height).await?).await
+                match unless_pruned(listing_from(shared, &self.archives, &own.round, height).await)?
+                {
+                    Some(listed) => self.cache(listed).await,
+                    None => self.across_gaps(own, height).await,
+                }
             }
-            _ => Ok(own),
+            _ => self.across_gaps(own, height).await,
+        }
+    }
+
+    /// `own` with what can still be proved from `height` on, though some later headers are lost.
+    async fn across_gaps(
+        &self,
+        own: Arc<Proving>,
+        height: Height,
+    ) -> Result<Arc<Proving>, Refusal> {
+        if own.before_gap.as_ref().is_some_and(|it| it.reaches(height)) {
+            return Ok(own);
+        }
+        match unless_pruned(SparseTree::read(&self.archives, &own.round, height).await)? {
+            None => Ok(own),
+            tree => self.cache_with(own.round.clone(), tree).await,
         }
     }
 

@@ -5,7 +5,7 @@ use std::{fs, time::Duration};
 use futures::StreamExt;
 use larkspur_archive::{Access, Archive, Chunk, Location, Object, fixtures::FaultyStore};
 use larkspur_chain::{ChainState, RecoveryNonce};
-use larkspur_client::{Code, Key};
+use larkspur_client::{Client, Code, Key};
 use larkspur_proof::{Height, Round, Tc, codec::Codec};
 
 use crate::{
@@ -48,6 +48,46 @@ async fn a_wiped_watcher_proves_archived_batches_whose_round_is_not_archived_yet
     for height in [65, 64, 40, 1, 33] {
         assert_proves(&client, &[chain.confirmed(height)]).await;
     }
+}
+
+/// A follower that begins at the last of four settled chunks. Its archive lacks one, and has no round.
+async fn after_losing(lost: Chunk) -> (Stage, Chain, Client) {
+    let (mut stage, mut chain) = Stage::new().await;
+    let (client, _) = stage.serve_settled().await;
+    let store = FaultyStore::new();
+    let archive = Archive::new(store.clone(), stage.committee.clone());
+    stage.settle(grow_with_checkpoints(&mut chain, 128)).await;
+    fill(&archive, &chain).await;
+    for object in [Object::Batches(lost), Object::Headers(lost)] {
+        store.poke(object, None).await;
+    }
+    stage.config.read_archive = Some(archive);
+    stage.serve(0..4, &chain);
+    stage.start();
+    until_shown(&client, Height(128)).await;
+    (stage, chain, client)
+}
+
+/// The root of an even chunk is a peak in the next batch's checkpoint.
+#[tokio::test]
+async fn batches_before_a_lost_chunk_keep_their_proofs_though_no_round_lists_them() {
+    let (_stage, chain, client) = after_losing(Chunk(2)).await;
+    for height in [97, 64, 40, 1, 33] {
+        assert_proves(&client, &[chain.confirmed(height)]).await;
+    }
+    let lost = client.ledger_inclusion(Key::Position(chain.confirmed(70).position())).await;
+    assert_eq!(lost.map_err(|it| it.code()), Err(Some(Code::Pruned)));
+}
+
+/// Nothing has the root of an odd chunk, which the paths of the chunk before it need.
+#[tokio::test]
+#[should_panic(expected = "an intact batch counts as pruned")]
+async fn known_issue_a_lost_odd_chunk_and_its_round_hide_the_chunk_before() {
+    let (_stage, chain, client) = after_losing(Chunk(1)).await;
+    assert_proves(&client, &[chain.confirmed(70)]).await;
+    let found = client.ledger_inclusion(Key::Position(chain.confirmed(10).position())).await;
+    let code = found.err().and_then(|it| it.code());
+    assert_ne!(code, Some(Code::Pruned), "an intact batch counts as pruned");
 }
 
 /// A search of an archive gives up after 128 chunks that it lacks.

@@ -199,7 +199,8 @@ impl Member<'_> {
         let member = self.keys.seat_in(&self.pinned).map(|seat| (seat.me, seat.keys.identity()));
         let node = Node { committee: &self.pinned, dir: &self.config.data, url, member, budget };
         let base = self.backend.connect(node)?;
-        Ok(Base { batches: self.archives.behind(base.batches), ..base })
+        let batches = base.ledger.certified_batches().unwrap_or(base.batches);
+        Ok(Base { batches: self.archives.behind(batches), ledger: base.ledger })
     }
 
     /// The longest time between two batches of a working committee, with one failed view.
