@@ -1,0 +1,13 @@
+# 3521. Bug: nobody took the last copy of a batch from the follower
+
+**Seen.** An independent tester stopped the watcher on Ethereum, and cut the end off every member's log. The follower at the ledger's URL had those batches, but they never settled, and nothing was confirmed again.
+
+**Cause.** Members and watchers asked that follower only by `Ledger.Read`, which gives settled batches. The stand-in holds what is posted. A contract holds nothing.
+
+**Fix.** A `Read` with `larkspur-unsettled` also gets the follower's certified batches (U8). Members always ask in that way, and watchers and followers once the members have been silent for 10 s. An archive's writer still asks for settled batches only, as it trusts the ledger not to have the losing side of a fork.
+
+**What failed.** The first version started a watcher's 10 s again at every final round, and the test's rounds take a second. So it never asked. The wait for an archive had the same flaw, and both now outlast rounds.
+
+**Cost.** One new item of metadata, which an older follower ignores. So upgrade that follower too.
+
+**Tests.** `members_that_have_all_lost_a_batch_take_it_from_the_follower`, `a_watcher_posts_what_only_the_follower_has`.
