@@ -26,7 +26,8 @@ fn move_to(stage: &mut Stage, disk: &Path) {
 
 /// Grows the log beyond the small disk, in rounds of half a chunk, and has the follower archive it.
 async fn archive_a_long_log(stage: &Stage, chain: &mut Chain) {
-    while chain.log.last.height.0 < LARGE_BATCHES {
+    // The batches that absorb rounds are empty, and a slow machine has more of them.
+    for _ in 0..LARGE_BATCHES / (Chunk::LEN / 2) {
         let height = chain.log.last.height.0 + Chunk::LEN / 2;
         settle_and_absorb(stage, grow_large(chain, height)).await;
     }
