@@ -609,3 +609,69 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [2403](2403-bug-a-backlog-expired-on-the-way.md) Under overload, the lanes carried transactions that expired on the way.
 - [2941](2941-an-abandoned-ledger-key.md) A ledger key that was appointed and then abandoned made genuine receipts and archives look forged.
 - [3060](3060-bug-a-later-key-made-true-proofs-false.md) Bug: a later key of the ledger made true proofs false.
+- [3200](3200-bug-a-void-slot-beyond-the-batch.md) One message from one member aborted every honest member.
+- [3201](3201-bug-an-unchecked-signature-passed-for-a-retired-one.md) One call with no key aborted the ledger.
+- [3202](3202-bug-retired-keys-halted-every-member.md) Retired keys halted every member for good.
+- [3203](3203-bug-nodes-believed-a-retired-key-at-the-ledgers-url.md) Nodes and clients believed a retired key at the ledger's URL.
+- [3204](3204-bug-the-online-check-took-a-retired-keys-forgery.md) The online check took a payment that a retired key had forged.
+- [3205](3205-bug-reanchor-called-a-new-epochs-proof-forged.md) `reanchor` called a true proof of a new epoch forged.
+- [3206](3206-bug-an-old-copy-refused-the-present-key.md) A restored ledger never started with its present key.
+- [3207](3207-bug-the-ledger-went-on-with-its-retired-key.md) The ledger went on signing with its retired key.
+- [3208](3208-bug-a-held-back-incarnation-hid-a-due-bundle.md) Four empty bundles deposed every honest leader.
+- [3209](3209-bug-short-answers-filled-a-links-queue.md) Unread answers to pings filled every member's memory.
+- [3250](3250-bug-members-pruned-a-chunk-that-nobody-had-read.md) Members pruned a chunk that nobody had read.
+- [3251](3251-bug-the-rest-of-a-lost-chunk-was-pruned.md) The rest of a lost chunk was pruned.
+- [3252](3252-bug-a-followers-file-passed-for-the-operators-mark.md) A follower's file passed for the operator's mark.
+- [3253](3253-bug-members-that-took-no-transactions-gave-out-no-batches.md) Members that took no transactions gave out no batches.
+- [3254](3254-bug-the-last-copy-waited-for-a-whole-batch.md) The last copy of a batch waited for a whole one.
+- [3255](3255-bug-liars-and-stragglers-informed-an-old-disk.md) Liars and stragglers informed an old disk.
+- [3300](3300-bug-a-restart-dropped-what-was-confirmed-after-its-window.md) A restart dropped what the committee confirmed after its window.
+- [3301](3301-bug-what-was-presented-in-a-second-window-was-dropped.md) What was presented in a second window was dropped.
+- [3302](3302-bug-stopping-for-a-restart-dropped-the-last-confirmations.md) Stopping the members for a restart dropped their last confirmations.
+- [3303](3303-bug-a-restart-seated-spares-on-the-dropped-branch.md) A restart seated spares on the dropped branch.
+- [3304](3304-bug-a-wait-gave-up-presenting.md) A wait gave up presenting after one refusal.
+- [3305](3305-bug-a-restart-kept-an-ordered-transaction-without-its-predecessor.md) A restart kept an ordered transaction without its predecessor.
+- [3306](3306-bug-losing-the-newest-batch-left-no-way-on.md) After losing the newest batch, a committee could neither go on nor be restarted.
+- [3307](3307-bug-a-network-of-an-earlier-protocol-could-not-be-restarted.md) A network whose file named an earlier protocol could not be restarted.
+- [3308](3308-bug-commands-could-not-tell-kept-from-dropped-in-a-later-epoch.md) In a later epoch, commands could not tell a kept pre-confirmation from a dropped one.
+- [3309](3309-bug-upgrade-and-reanchor-called-a-kept-confirmation-false.md) `upgrade` and `reanchor` called a kept pre-confirmation false.
+- [3310](3310-bug-a-ledger-that-is-cut-off-uses-up-the-window.md) A ledger that is cut off uses up a restart's window.
+- [3311](3311-bug-gather-held-the-whole-backlog-in-memory.md) `restart gather` held the whole backlog in memory.
+- [3312](3312-bug-settle-called-a-kept-position-unsettled.md) `settle` now and then called a kept position unsettled.
+- [3350](3350-bug-the-python-guide-paid-twice-after-a-power-cut.md) The Python guide paid twice after a power cut.
+- [3351](3351-bug-a-request-whose-id-changed-case-was-paid-twice.md) A request whose id changed case was paid twice.
+- [3352](3352-bug-wallet-export-called-paid-keys-unpaid.md) `wallet export` called paid keys unpaid.
+- [3353](3353-bug-submit-lines-paid-and-reported-only-a-file-error.md) `submit --lines` paid, and reported only a file error.
+- [3354](3354-bug-pay-allowed-a-replacement-for-a-lapsed-order.md) `pay` allowed a replacement for a lapsed order.
+- [3355](3355-bug-a-files-name-chose-what-verify-checked.md) A file's name chose what `verify` checked.
+- [3356](3356-bug-a-search-gave-a-part-as-the-whole.md) A search gave a part as the whole.
+- [3357](3357-bug-reconcile-left-out-orders-and-said-pending-falsely.md) `reconcile` left out orders, and said `pending` falsely.
+- [3358](3358-bug-a-payload-could-leave-its-cell-and-a-day-lost-a-millisecond.md) A payload could leave its cell, and a day lost a millisecond.
+- [3359](3359-bug-the-market-maker-could-not-start-after-two-crashes.md) The market maker could not start after two crashes.
+- [3360](3360-bug-a-damaged-proof-was-kept-and-named-as-the-proof.md) A damaged proof was kept, and named as the proof.
+- [3361](3361-bug-pay-never-finished-old-orders-and-let-fresh-ones-expire.md) `pay` never finished old orders, and let fresh ones expire.
+- [3362](3362-bug-a-forced-order-stayed-unknown-while-no-watcher-ran.md) A forced order stayed unknown while no watcher ran.
+- [3363](3363-bug-one-damaged-file-stopped-reanchor.md) One damaged file stopped `reanchor`.
+- [3364](3364-bug-status-left-a-weak-proof-and-missed-a-pruned-one.md) `status` left a weak proof, and missed a pruned one.
+- [3365](3365-bug-with-an-expired-token-a-paid-order-was-unknown.md) With an expired token, a paid order was unknown.
+- [3366](3366-bug-three-false-answers-of-the-payments-example.md) Three false answers of the payments example.
+- [3400](3400-bug-look-ups-filled-the-disks-of-an-ml-dsa-network.md) Look-ups filled the disks of an ML-DSA network.
+- [3401](3401-bug-members-filled-their-disks-and-could-not-start.md) Members filled their disks, and could not start again.
+- [3402](3402-bug-look-ups-used-up-the-ledgers-minimum.md) After an upgrade, look-ups used up the room that the ledger keeps for forcing.
+- [3403](3403-bug-owed-batches-ignored-the-minimum.md) Owed batches ignored the minimum of free disk.
+- [3404](3404-bug-replacing-a-disk-of-the-ledger-filled-the-new-one.md) Replacing a disk of the ledger filled the new one.
+- [3405](3405-bug-a-repeated-restore-filled-the-ledgers-disks.md) A restore that was repeated filled the ledger's disks.
+- [3406](3406-bug-a-follower-on-an-old-disk-filled-it.md) A follower that wrote an archive filled an old disk, and stayed down.
+- [3407](3407-bug-the-follower-of-a-new-archive-filled-its-disk.md) The follower of a new archive filled its disk, and stayed down.
+- [3408](3408-bug-a-member-that-restarted-in-an-upgrade-stayed-down.md) A member that restarted in the middle of an upgrade stayed down.
+- [3500](3500-bug-an-old-copy-took-the-slots-of-a-lost-run.md) An old copy took the slots of a run that was lost.
+- [3501](3501-bug-one-call-turned-off-the-wait-for-witnesses.md) One call turned off the wait for witnesses for good.
+- [3502](3502-bug-refused-calls-kept-a-catch-up-from-ending.md) Refused calls kept a catch-up from ending.
+- [3503](3503-bug-liars-vetoed-a-change-of-committee.md) Three liars of ten vetoed a change of committee.
+- [3520](3520-bug-wiped-members-waited-for-round-1.md) Wiped members waited for round 1, and no round entered the log again.
+- [3521](3521-bug-nobody-took-the-followers-last-copy.md) Nobody took the last copy of a batch from the follower.
+- [3522](3522-bug-a-lost-chunk-hid-intact-ones.md) A lost chunk and its round hid intact chunks.
+- [3523](3523-bug-a-damaged-round-stopped-all-repairs.md) A damaged round was never repaired, and stopped all other repairs.
+- [3524](3524-bug-a-watcher-that-was-away-never-pruned.md) A watcher that was away never checked a round or pruned again.
+- [3525](3525-bug-forcing-called-a-paid-order-oversized.md) Forcing called a paid order oversized.
+- [3526](3526-bug-a-stalled-settlement-port-said-serving.md) A stalled settlement port said SERVING.

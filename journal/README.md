@@ -205,6 +205,7 @@ These decisions still shape the design. The sections after this one list every d
 - [621](621-the-ledger-has-no-default-mirror.md) The ledger has no default mirror, which deletes the record of its last start.
 - [3040](3040-a-backlog-of-partial-batches.md) A backlog of partial batches.
 - [3042](3042-liars-that-fail-one-after-another.md) Liars that fail one after another.
+- [3504](3504-one-release-path-for-all-members.md) The ledger releases rounds and receipts in one way for all members.
 
 ## SDKs
 
@@ -227,6 +228,7 @@ These decisions still shape the design. The sections after this one list every d
 - [2501](2501-exporting-an-old-wallet.md) A command reads old wallets, and calls no key unpaid in a directory that may be a copy.
 - [2503](2503-the-ledger-gets-a-head-start.md) A new client gives the ledger a second to say that its pinned committee has retired.
 - [2502](2502-five-thousand-orders-a-second.md) One process pays over 5,000 orders a second in Python and in TypeScript.
+- [3367](3367-a-wallet-does-not-refuse-a-name-that-it-has-seen.md) A wallet does not refuse a name that it has seen.
 
 ## Followers, applications and operators
 
@@ -378,6 +380,7 @@ These decisions still shape the design. The sections after this one list every d
 - [3001](3001-weakened-tests-and-suspected-issues.md) Weakened tests, suspected issues, and a reading of stepping in and of owed batches.
 - [3100](3100-the-check-of-0-3-0.md) The check of 0.3.0's promises, on 31 machines and on one.
 - [3080](3080-a-hunt-for-checks-that-fail-by-chance.md) A hunt for checks that fail by chance.
+- [3450](3450-tests-as-strict-as-they-were.md) Tests that had become easier are as strict as they were.
 
 ## The repository
 
