@@ -30,6 +30,21 @@ impl Shared {
         }
     }
 
+    /// Repeats a write for as long as it fails on a disk that is short of room.
+    pub(crate) async fn with_room<F: Future<Output = Result<(), Error>>>(
+        &self,
+        write: impl Fn() -> F,
+    ) -> Result<(), Error> {
+        loop {
+            // The disk may fill, or get room again, while the write is under way.
+            let before = self.reader.room();
+            match write().await {
+                Err(_) if before.min(self.reader.room()) <= Room::Short => sleep(PERIOD).await,
+                written => return written,
+            }
+        }
+    }
+
     /// While the disk is filling, it shortens the retention in what is `unneeded`.
     pub(crate) async fn yield_to_disk(
         self: &Arc<Self>,

@@ -86,12 +86,7 @@ impl Settled {
             };
             self.check(&inbox, &history, progress.segment).await?;
             let round = SettlingRound { inbox, before, digests };
-            while let Err(error) = self.rounds.keep(&round).await {
-                if self.shared.reader.room() > larkspur_store::Room::Short {
-                    return Err(error);
-                }
-                sleep(self.shared.config.poll_interval).await;
-            }
+            self.shared.with_room(|| self.rounds.keep(&round)).await?;
             self.show(&round.inbox).await;
             self.rounds.prune(self.shared.until_repaired(Shared::oldest_segment).await?).await;
             let (next, segment) = (header.round.next(), header.settled_head.round);
