@@ -186,6 +186,9 @@ impl Budget {
 }
 
 #[cfg(test)]
+mod known_issues;
+
+#[cfg(test)]
 mod tests {
     use std::cell::Cell;
 

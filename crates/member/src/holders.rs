@@ -2,6 +2,8 @@
 //! and the archives. Repair and the reader of whole batches both ask here.
 
 mod gather;
+#[cfg(test)]
+mod known_issues;
 mod public;
 mod requests;
 mod stragglers;

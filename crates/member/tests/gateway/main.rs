@@ -8,6 +8,7 @@ mod early;
 mod epochs;
 mod heartbeats;
 mod http;
+mod known_issues;
 mod paused;
 mod predecessors;
 mod read;

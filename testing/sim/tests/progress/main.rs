@@ -8,6 +8,7 @@ mod found;
 mod high_load;
 mod holders;
 mod idling;
+mod known_issues;
 mod load;
 mod recovery;
 mod rejoining;
