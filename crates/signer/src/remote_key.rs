@@ -243,6 +243,9 @@ fn wait_for<T: Send + 'static>(call: impl Future<Output = T> + Send + 'static) -
 }
 
 #[cfg(test)]
+mod known_issues;
+
+#[cfg(test)]
 mod tests {
     use super::*;
 

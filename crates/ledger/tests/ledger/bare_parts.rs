@@ -2,10 +2,10 @@
 
 use std::{
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicU64, Ordering::SeqCst},
     },
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use futures::{StreamExt, stream};
@@ -133,6 +133,59 @@ async fn the_batches_that_a_poster_gathers_at_once_double_up_to_a_hundred() {
     tokio::select! {
         never = poster::run(ledger.base(), log, Role::Member(MemberId(0))) => match never {},
         () = until_posted(&ledger, BACKLOG) => {}
+    }
+}
+
+/// Peers that answer after 200 ms, and count the fetches that begin within a round of the first.
+struct TimedPeers {
+    log: Vec<Batch>,
+    round_ends: OnceLock<Instant>,
+    fetches_in_time: AtomicU64,
+}
+
+impl TimedPeers {
+    const ROUND: Duration = Duration::from_secs(3);
+}
+
+impl Holders for TimedPeers {
+    fn has_fewer_copies(&self, _: Height) -> bool {
+        true
+    }
+}
+
+impl Batches for TimedPeers {
+    fn read(&self, from: Height, _: u32) -> Run {
+        let round_ends = self.round_ends.get_or_init(|| Instant::now() + Self::ROUND);
+        self.fetches_in_time.fetch_add((Instant::now() < *round_ends).into(), SeqCst);
+        let batch = self.log[from.0 as usize - 1].clone();
+        let answer = async move {
+            tokio::time::sleep(Duration::from_millis(200)).await;
+            Ok(batch)
+        };
+        stream::once(answer).boxed()
+    }
+}
+
+/// The backlog is that of 77 s without a ledger. To settle within two rounds, it must be posted in one.
+/// A poster begins at most 128 fetches in 200 ms, so no machine is fast enough.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "the backlog is not posted yet")]
+async fn known_issue_a_backlog_of_partial_batches_is_posted_slowly() {
+    const BACKLOG: u64 = 2_400;
+    let ledger = TestLedger::with(Fixture::new(4), TimedPeers::ROUND);
+    let log = peers_with(&ledger, BACKLOG, true).log;
+    let (store, _dir) = store(&ledger, &log, |_| true);
+    let (round_ends, fetches_in_time) = Default::default();
+    let peers = Arc::new(TimedPeers { log, round_ends, fetches_in_time });
+    let log = WholeBatches::new(store.reader.clone(), peers.clone());
+    let fetched = async {
+        eventually("posting has begun", async || ledger.status().await.posted_height > 0).await;
+        tokio::time::sleep(TimedPeers::ROUND).await;
+        peers.fetches_in_time.load(SeqCst)
+    };
+    tokio::select! {
+        never = poster::run(ledger.base(), log, Role::Member(MemberId(0))) => match never {},
+        fetches = fetched => assert!(fetches >= BACKLOG, "the backlog is not posted yet: {fetches}"),
     }
 }
 

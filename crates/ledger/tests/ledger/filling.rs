@@ -226,3 +226,22 @@ async fn a_restart_does_not_copy_the_unsettled_batches_again() {
     stage.settle().await;
     assert_eq!(bytes(), copied);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+#[should_panic(expected = "the copying has stopped at the damaged batch")]
+async fn known_issue_a_damaged_batch_stops_the_refill_of_the_other_directory() {
+    let (mut stage, [lost, other]) = (Stage::new().await, PAIRS[0]);
+    for _ in 0..8 {
+        stage.post().await;
+    }
+    stage.settle().await;
+    stage.lose(lost);
+    stage.damage(other, 0);
+    stage.ledger.start().unwrap();
+    let lacking = async || stage.ledger.metric("damaged_batches").await;
+    eventually("the large batches are copied", async || (1..=10).contains(&lacking().await)).await;
+    // Each directory may count the damaged one.
+    let goes_on = eventually("it goes on", async || lacking().await <= 2);
+    let goes_on = tokio::time::timeout(std::time::Duration::from_secs(2), goes_on).await;
+    assert!(goes_on.is_ok(), "the copying has stopped at the damaged batch");
+}

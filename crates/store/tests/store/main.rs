@@ -6,6 +6,7 @@ mod directory;
 mod failed_reads;
 mod ids;
 mod import;
+mod known_issues;
 mod log;
 mod mirror;
 mod misplaced;
