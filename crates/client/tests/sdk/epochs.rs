@@ -1,5 +1,6 @@
 //! A client that pinned the first committee file, while the committee changes.
 
+mod known_issues;
 mod ledger_keys;
 mod retired_ledger_key;
 

@@ -1,5 +1,6 @@
 //! The SDK against scripted members and a scripted ledger, over real sockets.
 
+mod contradictions;
 mod early;
 mod epochs;
 mod excerpts;

@@ -2,6 +2,7 @@
 
 mod drill;
 mod holders;
+mod known_issues;
 mod seen;
 
 use std::fs;

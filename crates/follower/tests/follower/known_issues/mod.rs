@@ -2,6 +2,7 @@
 
 mod archives;
 mod buckets;
+mod gaps;
 
 use std::{fs, time::Duration};
 
