@@ -3,7 +3,8 @@
 
 use larkspur_proof::{MemberId, MemberSet};
 use larkspur_sim::{
-    Attack, Experiment, Fault, Figures, Kind, LastWrite, Options, Outcome, Path, Scenario, run,
+    Attack, Experiment, Fault, Figures, Kind, LastWrite, Options, Outcome, Path, Promise, Scenario,
+    run,
 };
 
 const POWER_CUT: Fault = Fault::Crash(LastWrite::Lost);
@@ -178,5 +179,24 @@ fn blocks_get_their_verdicts_after_a_power_cut_that_f_holders_do_not_survive() {
             .with(1_300, 1, &dead, Fault::Death)
             .with(1_300, 100, &everyone, POWER_CUT);
         play(&unsettled(scenario));
+    }
+}
+
+/// The attackers give their lanes the fewest copies, and two honest disks are lost before anything is posted.
+#[test]
+#[should_panic(expected = "nothing settles again")]
+fn known_issue_with_fewer_copies_f_attackers_and_two_lost_disks_stop_settlement() {
+    let attacked = busy(0, 7).attacked_by(&[1, 4], &[Attack::FewestCopies]);
+    let is_stopped = |copies, lost: [u8; 2]| {
+        let scenario = Scenario { copies, ..attacked.clone() }
+            .with(900, 2_000, &[0, 1, 2, 3, 4, 5, 6], Fault::LedgerCutOff)
+            .with(2_000, 50, &lost, Fault::LostDisk);
+        run(&scenario, Options { only: vec![Promise::Settled], trace: false }).violation.is_some()
+    };
+    let honest = [0, 2, 3, 5, 6];
+    let mut pairs = (0..5).flat_map(|a| (0..a).map(move |b| [honest[a], honest[b]]));
+    if let Some(lost) = pairs.find(|&lost| is_stopped(attacked.copies, lost)) {
+        assert!(!is_stopped(None, lost), "the default copies do no better");
+        panic!("nothing settles again after the loss of {lost:?}");
     }
 }

@@ -1,6 +1,6 @@
 //! Open bugs of latency and of attacks. `docs/known-issues.md` describes each.
 
-use larkspur_sim::{Experiment, Figures, Options, run};
+use larkspur_sim::{Experiment, Fault, Figures, Options, run};
 
 fn measure(flags: &str) -> Figures {
     let experiment = Experiment::of(flags);
@@ -42,4 +42,20 @@ fn known_issue_with_fewer_copies_unclaimed_lanes_depose_honest_leaders() {
     let Figures { deposed, .. } =
         measure(&format!("{load} --from-view 10 --attack unclaimed-lanes"));
     assert_eq!(deposed, 0, "an honest leader was deposed");
+}
+
+#[test]
+#[should_panic(expected = "an honest leader was deposed")]
+fn known_issue_with_f_down_a_survivors_stall_deposes_an_honest_leader() {
+    let calm = Experiment::of("--members 13 --rate 10 --scale 20 --ms 2000").scenario();
+    let last = calm.leaders(9..=13);
+    let deposed = |dead: &[u8]| {
+        let stalled = calm.clone().with(300, 1, dead, Fault::Death);
+        let outcome = run(&stalled.with(3_000, 500, &last[..1], Fault::Pause), Options::default());
+        assert_eq!(outcome.violation, None);
+        // The first leader is well, and its term outlasts the run.
+        outcome.views.values().filter(|it| it.is_after_tc).count()
+    };
+    assert_eq!(deposed(&last[2..]), 0);
+    assert_eq!(deposed(&last[1..]), 0, "an honest leader was deposed");
 }

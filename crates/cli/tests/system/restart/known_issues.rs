@@ -2,8 +2,8 @@
 
 use std::{fs, os::unix::fs::PermissionsExt, time::SystemTime};
 
-use larkspur_client::{Client, Error, Options, Source};
-use larkspur_proof::{Preconfirmation, codec::Codec};
+use larkspur_client::{Client, Contradiction, Error, Options, Source};
+use larkspur_proof::{Preconfirmation, codec::Codec, fixtures::Fixture};
 
 use super::{
     drill::Drill,
@@ -11,7 +11,7 @@ use super::{
 };
 use crate::{
     followers::start_follower_with_urls,
-    stage::{until, within},
+    stage::{larkspur, until, within},
 };
 
 #[tokio::test(flavor = "multi_thread")]
@@ -74,4 +74,41 @@ async fn known_issue_a_follower_that_misses_a_restarts_window_must_be_wiped() {
         () = until("it raises an alarm", has_alarm) => panic!("the follower has stopped with an alarm"),
         Ok(_) = within("the follower proves it", client.wait_honoured(&paid)) => {}
     }
+}
+
+/// Every operator has lost its disk, and has followed the manual.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the evidence names honest operators")]
+async fn known_issue_evidence_from_a_dropped_confirmation_names_honest_operators() {
+    let mut drill = start_and_cut(Drill::options(4)).await;
+    let dropped = drill.unnoted_payment().await;
+    lose_every_disk(&mut drill).await;
+    let withdrawal = drill.force_withdrawal().await;
+    drill.announce().await;
+    drill.carry_out(&[0, 1, 2], &[]).await;
+    drill.finish(&[], &withdrawal).await;
+
+    let client = &drill.stage.client;
+    if let Error::Contradiction(found) = client.check(&dropped).await.unwrap_err()
+        && let Contradiction::Refuted { evidence, .. } = *found
+    {
+        let culprits = evidence.verify(client.committee()).unwrap().culprits;
+        assert!(culprits.is_empty(), "the evidence names honest operators");
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "no restart can be planned on Ethereum")]
+async fn known_issue_a_committee_on_ethereum_cannot_be_restarted() {
+    let (dir, one) = (tempfile::tempdir().unwrap(), 1.try_into().unwrap());
+    let old = Fixture::new(4).on_chain();
+    let old = old.with_contract(larkspur_ethereum::contract_for(&old.committee, one, one));
+    fs::write(dir.path().join("committee.json"), old.json()).unwrap();
+    for (number, entry) in old.successor(4..8, |_| ()).committee.file().members.iter().enumerate() {
+        let path = dir.path().join(format!("{number}.json"));
+        fs::write(path, serde_json::to_vec(entry).unwrap()).unwrap();
+    }
+    let (_, said) = larkspur(dir.path(), "restart plan 0.json 1.json 2.json 3.json").await;
+    let error = said[0]["error"].as_str().unwrap_or_default();
+    assert!(!error.contains("no restart is possible"), "no restart can be planned on Ethereum");
 }
