@@ -42,7 +42,7 @@ fn known_issue_a_log_file_that_cannot_be_read_stops_every_start() {
     edit(&zeroed.newest_log(), |bytes| bytes.fill(0));
     drop(zeroed.open());
 
-    let _reads = FailingReads::of(&disk.newest_log(), 0..u64::MAX);
+    let _reads = FailingReads::of(disk.newest_log(), 0..u64::MAX);
     let is_stopped = |_| matches!(disk.try_open(), Err(OpenError::Disk(Error::ReadFailed { .. })));
     assert!(!(0..3).all(is_stopped), "the store does not open");
 }
