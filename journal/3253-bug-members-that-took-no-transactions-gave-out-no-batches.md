@@ -7,7 +7,7 @@ After a power cut at a change of the whole committee, the leavers said `catching
 
 **Cause.** A member gathered parts for a reader only if its status was clear, `stalled` or `no_seat`. That list was meant to spare the link of a member that is behind. But the status says why a member takes no transactions, and all members can have the same reason. With fewer copies none of them has a batch whole.
 
-**Fix.** With fewer copies a member gathers whatever its status. With the default copies it refuses only while it is `catching_up`, as others then have the batch whole.
+**Fix.** With fewer copies a member gathers whatever its status. With the default copies it refuses only while it is `catching_up` or `stalled`, as others then have the batch whole.
 
 **Cost.** A member that is catching up may spend some of its link on readers. The budget for backlogs bounds that, and it opens no feeds for clients meanwhile.
 

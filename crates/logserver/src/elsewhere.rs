@@ -20,11 +20,11 @@ pub(crate) fn may_help(failure: &Refusal) -> bool {
 /// too. If it cannot be had, the caller reports its original failure, and never that the batch is pruned
 /// or does not exist.
 pub(crate) async fn fetch(host: &dyn Host, height: Height, next: &[Height]) -> Option<Batch> {
-    // With the default copies others have the batch whole, so a server that is catching up keeps its
-    // link for that. With fewer, no status is a reason to refuse: every server may have the same one.
-    let whole = host.whole_batches().filter(|whole| {
-        whole.has_fewer_copies(height) || host.behind() != Some(Code::CatchingUp)
-    })?;
+    // With the default copies others have the batch whole, so a server whose log is behind keeps its
+    // link for catching up. With fewer, no status is a reason to refuse: all may have the same one.
+    let is_behind = matches!(host.behind(), Some(Code::CatchingUp | Code::Stalled));
+    let whole =
+        host.whole_batches().filter(|whole| whole.has_fewer_copies(height) || !is_behind)?;
     let published = host.log().head().height;
     let next = next.iter().copied().filter(|&next| next <= published);
     let (fetched, ()) = tokio::join!(
