@@ -73,6 +73,7 @@ pub async fn until_archive_has(shared: &Shared, next: Height) -> &Archive {
 
 /// The verified batches from `next` on that the follower at the ledger's URL has, settled or not: the
 /// members may all have lost them (U8). It asks only after a while. Drop it when the upstream gives one.
+/// The batches end after as long again, so that a slow follower cannot keep a node from the members.
 pub async fn until_follower_has(shared: &Shared, next: Height) -> BoxStream<'static, Batch> {
     let follower = shared.ledger.certified_batches();
     let Some(follower) = follower.filter(|_| shared.config.upstream == Upstream::Members) else {
@@ -84,7 +85,7 @@ pub async fn until_follower_has(shared: &Shared, next: Height) -> BoxStream<'sta
         if let Some(Ok(first)) = run.next().await
             && first.header().height == next
         {
-            let rest = run.scan((), |(), batch| future::ready(batch.ok()));
+            let rest = run.scan((), |(), batch| future::ready(batch.ok())).take_until(sleep(STALL));
             return stream::iter([first]).chain(rest).boxed();
         }
     }

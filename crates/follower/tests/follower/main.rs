@@ -22,6 +22,7 @@ mod settled;
 mod settled_history;
 mod short_searches;
 mod silent_calls;
+mod slow_follower;
 mod sources;
 mod space;
 mod stage;
