@@ -50,7 +50,7 @@ impl Poster {
         Self { _process: process, address }
     }
 
-    async fn status(&self, field: &str) -> u64 {
+    pub async fn status(&self, field: &str) -> u64 {
         let answer = http_get(self.address, "/v1/status").await.unwrap();
         let status: Value = serde_json::from_str(answer.split_once("\r\n\r\n").unwrap().1).unwrap();
         status[field].as_u64().unwrap()

@@ -19,11 +19,10 @@ use crate::{
 };
 
 /// The members are killed after a payment, which the follower has stored and has no ether to post.
-async fn stranded() -> (Stage, Transaction, Preconfirmation) {
-    let mut stage = Stage::start(on_ethereum(1)).await;
-    settle_a_payment(&stage).await;
+async fn strand(stage: &mut Stage) -> (Transaction, Preconfirmation) {
+    settle_a_payment(stage).await;
     let poster = Account::load(&stage.cluster.layout().ledger_key()).unwrap().address();
-    chain(&stage).call("anvil_setBalance", json!([poster, "0x0"])).await.unwrap();
+    chain(stage).call("anvil_setBalance", json!([poster, "0x0"])).await.unwrap();
     let payment = stage.till.sign(1, 64).remove(0);
     let Outcome::Confirmed(paid) = stage.till.insist(&payment, Route::Nearest).await else {
         panic!("the payment is refused")
@@ -32,12 +31,13 @@ async fn stranded() -> (Stage, Transaction, Preconfirmation) {
     let has_it = async || metric(admin, "larkspur_watcher_height").await >= Some(height.0);
     until("the follower has it", has_it).await;
     stage.hit_all(Action::Kill).await;
-    (stage, payment, paid)
+    (payment, paid)
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn members_that_have_all_lost_a_batch_take_it_from_the_follower() {
-    let (mut stage, payment, paid) = stranded().await;
+    let mut stage = Stage::start(on_ethereum(1)).await;
+    let (payment, paid) = strand(&mut stage).await;
     let mut cut = 0;
     for log in stage.everyone().iter().flat_map(|it| logs(&stage.config(it).data)) {
         let (bytes, sought) = (fs::read(&log).unwrap(), payment.bytes());
@@ -58,7 +58,12 @@ async fn members_that_have_all_lost_a_batch_take_it_from_the_follower() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_watcher_posts_what_only_the_follower_has() {
-    let (stage, _, paid) = stranded().await;
+    let mut stage = Stage::start(on_ethereum(1)).await;
+    // An empty log could not begin without the members (X13).
+    let away = Poster::start(&stage, "poster").await;
+    until("the watcher has a log", async || away.status("height").await > 0).await;
+    drop(away);
+    let (_, paid) = strand(&mut stage).await;
     let (_poster, node) =
         (Poster::start(&stage, "poster").await, stage.cluster.ethereum().unwrap());
     until("the payment is settled", async || {
