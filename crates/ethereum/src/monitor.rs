@@ -9,7 +9,7 @@ use std::{
 
 use larkspur_base::{Finding, LastPosted, Monitor};
 use larkspur_proof::{
-    CertifiedHeader, Digest, FinalRound, Header, Height, Round, RoundHeader, codec::Codec,
+    CertifiedHeader, FinalRound, Header, Height, Round, RoundHeader, codec::Codec,
 };
 use larkspur_store::Reader;
 use tokio::{
@@ -41,6 +41,7 @@ pub async fn run(
 ) -> Infallible {
     let (mut comparing, mut reading) = (Trouble::default(), Trouble::default());
     let mut start = Start { at: Instant::now(), newest: None };
+    let mut known = None;
     loop {
         let (before, compared) = (*monitor.finding.borrow(), compare(&node, &monitor.log));
         let compared = compared.await;
@@ -55,10 +56,9 @@ pub async fn run(
         }
         // A node that has no finalized state may still show the last post.
         if !now.is_mismatched {
-            let known = monitor.posted.borrow().header.clone();
             if let Some(posted) = reading.note(
                 "read the last post",
-                last_posted(&node, (&monitor.log, &follower), known, &mut start).await,
+                last_posted(&node, (&monitor.log, &follower), &mut known, &mut start).await,
             ) {
                 monitor.posted.send_replace(posted);
             }
@@ -95,11 +95,12 @@ async fn newest_header(log: Reader) -> Option<Header> {
     spawn_blocking(move || log.header(*log.heights()?.end()).ok()?).await.ok()?
 }
 
-/// It proves itself, so it may come from a block that is not final.
+/// It proves itself, so it may come from a block that is not final. `known` saves reading it again. It
+/// never takes the follower's copy, whose certificate may be false.
 async fn last_posted(
     node: &Ethereum,
     (log, follower): (&Reader, &Follower),
-    known: Option<CertifiedHeader>,
+    known: &mut Option<CertifiedHeader>,
     start: &mut Start,
 ) -> Result<LastPosted, Error> {
     let latest = node.latest().await?;
@@ -110,33 +111,28 @@ async fn last_posted(
     );
     let tip = node.call(latest, Settlement::postedCall).await?;
     if tip.height == 0 || known.as_ref().is_some_and(|it| it.header.digest().0 == tip.digest.0) {
-        return Ok(LastPosted { header: known, is_current, clock_ms: None });
+        return Ok(LastPosted { header: known.clone(), is_current, clock_ms: None });
     }
     let blocks = (tip.postedInBlock, tip.postedInBlock);
     let event = node.events::<Settlement::Posted>(tip.height, blocks).await;
     let header = match event.and_then(|mut events| events.pop().ok_or_else(lost_event)) {
-        Ok(event) => Codec::from_bytes(event.certified.0).map_err(false_answer)?,
+        Ok(event) => {
+            known.insert(Codec::from_bytes(event.certified.0).map_err(false_answer)?).clone()
+        }
+        // After a long outage, the node may have dropped the event.
         Err(error) => {
-            let posted = (Height(tip.height), Digest(tip.digest.0));
-            stored_header(log.clone(), follower, posted).await.ok_or(error)?
+            let (log, height) = (log.clone(), Height(tip.height));
+            let if_posted = |found: Option<Arc<CertifiedHeader>>| {
+                found.filter(|it| it.header.digest().0 == tip.digest.0).map(Arc::unwrap_or_clone)
+            };
+            let own = spawn_blocking(move || log.certified_header(height).ok()?).await;
+            match if_posted(own.ok().flatten()) {
+                Some(own) => known.insert(own).clone(),
+                None => if_posted(follower.header(height).await).ok_or(error)?,
+            }
         }
     };
     Ok(LastPosted { header: Some(header), is_current, clock_ms: None })
-}
-
-/// After a long outage, the node may have dropped the event of the last post.
-async fn stored_header(
-    log: Reader,
-    follower: &Follower,
-    (height, digest): (Height, Digest),
-) -> Option<CertifiedHeader> {
-    let is_posted = |it: &Arc<CertifiedHeader>| it.header.digest() == digest;
-    let own = spawn_blocking(move || log.certified_header(height).ok()?).await.ok()?;
-    let found = match own.filter(is_posted) {
-        Some(own) => own,
-        None => follower.header(height).await.filter(is_posted)?,
-    };
-    Some(Arc::unwrap_or_clone(found))
 }
 
 /// When the monitor started. Only a block that was made later shows that the node has every earlier

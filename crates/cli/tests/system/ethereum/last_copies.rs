@@ -1,21 +1,33 @@
 //! The follower at the ledger's URL has the last copy of batches that are not posted (U8).
 
-use std::fs::{self, File};
+use std::{
+    fs::{self, File},
+    future::pending,
+    sync::Arc,
+};
 
+use axum::{Router, routing::post};
+use larkspur_api::{server, v1::ReadResponse};
+use larkspur_base::{Backend, LastPosted, MEMBER_PAUSE, Monitor, Node};
 use larkspur_client::{EthereumNode, MemberStatus, Outcome, Route};
 use larkspur_ethereum::Account;
 use larkspur_harness::faults::Action;
-use larkspur_proof::{Preconfirmation, Transaction};
+use larkspur_proof::{Preconfirmation, Transaction, codec::Codec};
+use larkspur_provider::Faults;
+use larkspur_store::Store;
+use prost::Message;
 use serde_json::json;
+use tokio::{net::TcpListener, sync::watch};
 
 use super::{
+    bare::Bare,
     custody::Poster,
     faults::{chain, settle_a_payment},
     on_ethereum,
 };
 use crate::{
     damage::logs,
-    stage::{Stage, metric, until},
+    stage::{Stage, metric, until, within},
 };
 
 /// The members are killed after a payment, which the follower has stored and has no ether to post.
@@ -70,4 +82,42 @@ async fn a_watcher_posts_what_only_the_follower_has() {
         node.newest().await.unwrap().is_some_and(|it| it.settled_head > paid.position())
     })
     .await;
+}
+
+/// The node has dropped the event of the last post, and the member's log is empty.
+#[tokio::test]
+async fn a_false_certificate_of_the_last_post_is_replaced_once_the_follower_is_mended() {
+    let bare @ Bare { first, .. } = &Bare::deploy().await;
+    let mut log = first.log();
+    let posted = log.append(1, Vec::new());
+    bare.post([posted.clone()], log.history.root()).await;
+    let mut forged = posted.clone();
+    let other = log.append(2, Vec::new()).certified.certificate.clone();
+    Arc::make_mut(&mut forged.certified).certificate = other;
+
+    let (served, current) = watch::channel(forged.clone());
+    let read = async move || {
+        let message = ReadResponse { batch: current.borrow().to_bytes().into() }.encode_to_vec();
+        let frame = [&[0][..], &(message.len() as u32).to_be_bytes(), &message].concat();
+        ([("content-type", "application/grpc")], frame)
+    };
+    let router = Router::new().route("/larkspur.v1.Ledger/Read", post(read));
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = &format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(server::serve(listener, router, Default::default(), pending()));
+
+    let faults = Faults { oldest_event_block: u64::MAX, ..Faults::default() };
+    let ((_provider, node), dir) = (bare.through(faults).await, tempfile::tempdir().unwrap());
+    let (committee, dir) = (&first.committee, dir.path());
+    let store = Store::open(dir.join("log"), committee.clone(), Default::default()).unwrap();
+    let own = Node { committee, dir, url, member: None, budget: Default::default() };
+    let (posts, mut shown) = watch::channel(LastPosted::default());
+    let (log, finding) = (store.reader.clone(), watch::Sender::default());
+    let monitor = Monitor { log, peers: Vec::new(), pause: MEMBER_PAUSE, finding, posted: posts };
+    tokio::spawn(node.connect(own).unwrap().ledger.run_monitor(monitor));
+    for batch in [forged, posted] {
+        served.send_replace(batch.clone());
+        let is_shown = shown.wait_for(|it| it.header.as_ref() == Some(&*batch.certified));
+        within("the member is shown the follower's certificate", is_shown).await.unwrap();
+    }
 }
