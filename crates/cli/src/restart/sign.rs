@@ -113,7 +113,8 @@ pub async fn run(args: Args, output: Output) -> Result {
     }
     // Everyone lists before anyone signs, so there may be no declaration yet.
     if args.abandon || args.lost || !args.shares.is_empty() {
-        check_right_to_sign(args.lost, loss, &current, declared(&args.shares, &current)?)?;
+        let declared = declared(&args.shares, &current, &closing.seal)?;
+        check_right_to_sign(args.lost, loss, &current, declared)?;
     }
     if !args.abandon {
         let how = match loss {
@@ -234,15 +235,15 @@ fn check_right_to_sign(
     ))
 }
 
-/// The members whose files declare a loss, for this restart or for another.
-fn declared(paths: &[PathBuf], current: &Committee) -> Result<MemberSet> {
+/// The members whose files declare a loss, for this restart or for another from the same base.
+fn declared(paths: &[PathBuf], current: &Committee, seal: &Seal) -> Result<MemberSet> {
     let mut members = MemberSet::default();
     for path in paths {
         let shares = read::<MemberShares>(path, "lkrs")?;
-        let verified = shares.verify_declaration(current);
-        (verified.with_context(|| format!("{} is not of this committee", path.display())))
-            .map_err(invalid)
-            .advise("leave it out")?;
+        let verified = shares.verify_declaration(current, seal);
+        let reason = || format!("{} is of another network, or of another restart", path.display());
+        (verified.with_context(reason).map_err(invalid))
+            .advise("leave it out, or have its operator sign this plan")?;
         if shares.has_lost {
             members.insert(shares.member);
         }

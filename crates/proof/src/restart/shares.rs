@@ -5,7 +5,9 @@ use crate::{
     MultiSignature, RoundHeader, SecretKey, Share, Signature, codec::file_of_fields,
 };
 
-const DECLARATION_DOMAIN: Domain = Domain::new("larkspur/restart-declaration/v1");
+const DECLARATION_DOMAIN: Domain = Domain::new("larkspur/restart-declaration/v2");
+/// That of release 0.3.0, whose declarations name only a closing header.
+const DECLARATION_DOMAIN_V1: Domain = Domain::new("larkspur/restart-declaration/v1");
 
 /// The headers that a member has bound itself to. It never takes its seat in their epoch again.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -46,7 +48,7 @@ pub struct MemberShares {
     pub closing: Digest,
     /// Whether it declares that it has lost what it had signed or stored.
     pub has_lost: bool,
-    /// By its identity key, over the two fields before.
+    /// By its identity key, over the network, the epoch, the base's height and the two fields before.
     pub signature: Signature,
     /// One for each header.
     pub shares: Vec<Share>,
@@ -72,7 +74,7 @@ impl MemberShares {
         has_lost: bool,
     ) -> Self {
         let closing = seal.closing.digest();
-        let signature = identity.sign(DECLARATION_DOMAIN, &declaration(&closing, has_lost));
+        let signature = identity.sign(DECLARATION_DOMAIN, &declaration(seal, &closing, has_lost));
         Self { member, closing, has_lost, signature, shares }
     }
 
@@ -81,17 +83,20 @@ impl MemberShares {
         if self.closing != seal.closing.digest() || self.shares.len() != seal.bridge.len() + 1 {
             return Err(Error::Mismatch("the header that it signs"));
         }
-        self.verify_declaration(committee)?;
+        self.verify_declaration(committee, seal)?;
         let is_good = Self::sum(committee, &[self], seal.bridge.len(), &self.closing).is_some();
         is_good.then_some(()).ok_or(Error::BadSignature("share"))
     }
 
-    /// Checks only its declaration. That holds for every restart, as the member stays sealed (Z6).
-    pub fn verify_declaration(&self, committee: &Committee) -> Result<(), Error> {
-        let statement = declaration(&self.closing, self.has_lost);
+    /// Checks only its declaration, which must be for the network, the epoch and the base of `seal` (Z5).
+    /// It may be for another closing header, unless it is of version 1.
+    pub fn verify_declaration(&self, committee: &Committee, seal: &Seal) -> Result<(), Error> {
         let key = committee.member(self.member).map(|entry| entry.identity_key);
-        let is_good =
-            key.is_some_and(|it| it.verify(DECLARATION_DOMAIN, &statement, &self.signature));
+        let signs = |domain, statement: Vec<u8>| {
+            key.is_some_and(|it| it.verify(domain, &statement, &self.signature))
+        };
+        let is_good = signs(DECLARATION_DOMAIN, declaration(seal, &self.closing, self.has_lost))
+            || signs(DECLARATION_DOMAIN_V1, declaration_v1(&seal.closing.digest(), self.has_lost));
         is_good.then_some(()).ok_or(Error::BadSignature("share"))
     }
 
@@ -125,6 +130,14 @@ impl MemberShares {
     }
 }
 
-fn declaration(closing: &Digest, has_lost: bool) -> Vec<u8> {
+/// `closing` is the digest of a header with the same network, epoch and base as `seal`.
+fn declaration(seal: &Seal, closing: &Digest, has_lost: bool) -> Vec<u8> {
+    let (Header { network, epoch, .. }, base) =
+        (&seal.closing, seal.first_height().0.saturating_sub(1));
+    let rest = declaration_v1(closing, has_lost);
+    [&network.0[..], &epoch.to_be_bytes(), &base.to_be_bytes(), &rest].concat()
+}
+
+fn declaration_v1(closing: &Digest, has_lost: bool) -> Vec<u8> {
     [&closing.0[..], &[has_lost.into()]].concat()
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use larkspur_proof::{
-    CertificateKind, CertifyingSecret, Committees, Digest, Inbox, MemberId, PlanError,
+    CertificateKind, CertifyingSecret, Committees, Digest, Domain, Inbox, MemberId, PlanError,
     Preconfirmation, Round, SecretKey, Side, Transaction, TransactionDraft, Via,
     codec::Codec,
     fixtures::Fixture,
@@ -185,6 +185,36 @@ fn a_bad_share_is_left_out_and_a_declaration_cannot_be_added() {
     for (header, certificate) in headers.iter().zip(certificates) {
         assert_eq!(certificate.verify(current, CertificateKind::Final, header), Ok(()));
     }
+}
+
+#[test]
+fn a_declaration_counts_only_for_its_own_network_epoch_and_base() {
+    let (old, new) = committees();
+    let (current, mut log) = (&old.committee, old.log());
+    log.append(1, Vec::new());
+    let seal = Seal { bridge: Vec::new(), closing: log.close(2, &new).header().clone() };
+    let declared = MemberShares::new(&seal, (MemberId(0), &identity(0)), Vec::new(), true);
+    let changed = |change: fn(&mut Seal)| {
+        let mut other = seal.clone();
+        change(&mut other);
+        other
+    };
+    let counts_for = |seal: &Seal| declared.verify_declaration(current, seal).is_ok();
+    let second_plan = changed(|it| {
+        it.bridge.push(Digest::ZERO);
+        it.closing.height = it.closing.height.next();
+    });
+    assert!(counts_for(&seal) && counts_for(&second_plan));
+    assert!(!counts_for(&changed(|it| it.closing.network.0[0] ^= 1)));
+    assert!(!counts_for(&changed(|it| it.closing.epoch += 1)));
+    assert!(!counts_for(&changed(|it| it.closing.height = it.closing.height.next())));
+
+    // One of release 0.3.0 names no base, and so counts only for its own closing header.
+    let statement = [&declared.closing.0[..], &[1]].concat();
+    let signature = identity(0).sign(Domain::new("larkspur/restart-declaration/v1"), &statement);
+    let released = MemberShares { signature, ..declared };
+    assert!(released.verify_declaration(current, &seal).is_ok());
+    assert!(released.verify_declaration(current, &second_plan).is_err());
 }
 
 #[test]
