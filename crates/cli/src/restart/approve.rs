@@ -63,12 +63,21 @@ pub async fn run(args: Args, output: Output) -> Result {
         // A quorum's approvals then show that the committee has stopped, so the notice is not void (Z2).
         let stopped = old.stopped()?;
         require_unbound(&stopped, posted)?;
-        if let count @ 1.. = LeftOut::of(&plan, &current, (old, &stopped), posted)?.transactions {
+        let left_out = LeftOut::of(&plan, &current, (old, &stopped), posted)?;
+        if let count @ 1.. = left_out.transactions {
             let reason = format!(
                 "your member has {count} transactions that neither the ledger nor the plan has"
             );
             let advice = "run `larkspur restart gather --overwrite`, and have the plan made again with \
                 that file. Only if that cannot be done, pass --drop-confirmations";
+            args.drop.refuse_or_warn((reason, advice.into()), output)?;
+        }
+        if let count @ 1.. = left_out.stranded.len() {
+            let reason = format!(
+                "your member has {count} transactions in blocks after a lost one, which no plan can keep"
+            );
+            let advice = "look for a copy of the lost block. If there is none, tell your users to present \
+                their newest pre-confirmations in the window, and pass --drop-confirmations";
             args.drop.refuse_or_warn((reason, advice.into()), output)?;
         }
         let own = sign(&mut approval, old, Side::Current, &current)?;

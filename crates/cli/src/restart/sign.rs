@@ -172,6 +172,20 @@ async fn better_plans(
         );
         all.push((reason, NEW_PLAN));
     }
+    let mut stranded = own.stranded;
+    for slot in closing.batches.iter().flat_map(|it| it.entries.slots()) {
+        stranded.remove(slot.id());
+    }
+    if let count @ 1.. = stranded.len() {
+        let reason = format!(
+            "this plan drops {count} transactions that your member has in blocks after a lost one, \
+             and that may have been confirmed"
+        );
+        all.push((
+            reason,
+            "open another window with a new plan, for their holders to present them",
+        ));
+    }
     Ok(all)
 }
 

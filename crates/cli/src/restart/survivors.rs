@@ -10,7 +10,7 @@ use anyhow::{Context, ensure};
 use larkspur_chain::PartialBatch;
 use larkspur_member::restart::Stopped;
 use larkspur_proof::{
-    ClosingProof, Committee, Digest, Height, MemberSet,
+    ClosingProof, Committee, Digest, Height, MemberSet, TxId,
     codec::Codec,
     restart::{Attestation, RestartPlan, Survivors},
 };
@@ -98,6 +98,9 @@ pub struct LeftOut {
     pub transactions: usize,
     /// The log time of the last header that it has signed or stored, or 0.
     pub latest_ms: u64,
+    /// The transactions of blocks that it has signed and nobody can derive, as an earlier block is lost.
+    /// No plan can keep them, but their holders can present them.
+    pub stranded: BTreeSet<TxId>,
 }
 
 impl LeftOut {
@@ -121,7 +124,8 @@ impl LeftOut {
         };
         let (signed, kept) = (stopped.signed_headers(), all.kept(current)?);
         let listed = BTreeMap::from_iter(listed.iter().map(|it| (it.header().digest(), it)));
-        let mut left_out = Self::default();
+        let is_lost = |at, digest| at > height && !all.batches.contains_key(&(at, digest));
+        let mut left_out = Self { stranded: stopped.stranded(is_lost), ..Self::default() };
         for ((_, digest), batch) in all.batches.into_iter().filter(|((it, _), _)| *it > height) {
             let is_signed = signed.contains(&digest);
             if is_signed || kept.contains(&digest) {

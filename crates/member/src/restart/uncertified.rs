@@ -3,7 +3,10 @@
 //! A client gets an early certificate before any member stores the batch. Until then a member has only
 //! the block, and the header's digest in its safety state (C7). So these batches are derived again.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use hashbrown::{HashMap, HashSet};
 use larkspur_chain::{
@@ -25,13 +28,31 @@ type Blocks = BTreeMap<BlockId, Contents>;
 impl Stopped<'_> {
     /// The digests of the headers above its certified log that it has signed, tentative ones included.
     pub fn signed_headers(&self) -> Vec<Digest> {
+        self.signed_by_height().into_values().collect()
+    }
+
+    /// The transactions of its stored blocks at each height where the header that it has signed `is_lost`.
+    /// A block after a damaged one is intact, but its positions cannot be derived.
+    pub fn stranded(&self, is_lost: impl Fn(Height, Digest) -> bool) -> BTreeSet<TxId> {
+        let (signed, mut ids) = (self.signed_by_height(), BTreeSet::new());
+        for body in &self.store.recovered().bodies {
+            if signed.get(&body.height).is_some_and(|digest| is_lost(body.height, *digest))
+                && let Ok(contents) = Contents::from_body(body)
+            {
+                ids.extend(contents.bundles().flat_map(|it| it.transactions()).map(|it| *it.id()));
+            }
+        }
+        ids
+    }
+
+    fn signed_by_height(&self) -> BTreeMap<Height, Digest> {
         let stored = self.store.recovered().uncertified.iter();
         let mut all = BTreeMap::from_iter(stored.map(|it| (it.header.height, it.header.digest())));
         if let Some((first, digests)) = self.store.safety_state().cloned().and_then(newest_headers)
         {
             all.extend((first.0..).map(Height).zip(digests));
         }
-        all.split_off(&self.certified_height().next()).into_values().collect()
+        all.split_off(&self.certified_height().next())
     }
 
     /// The batches above its certified log, and what each block that it has stored would become, whether
