@@ -227,7 +227,9 @@ impl Client {
         let header = &certified.header();
         if let Some(round) = round
             && !inclusion.as_ref().is_some_and(|it| it.is_final() || it.header() != Some(header))
-            && (round.settled_height >= header.height || round.rules_out(header))
+            && (round.settled_height >= header.height
+|| round.rules_out(header)
+|| self.closed_if_stalled(&round).await >= Some(header.epoch))
             // A bridge may take several rounds to settle, and has yet to reach this position (Z9).
             && (certified.position() < round.settled_head
                 || self.windows_if_stalled(&round).await?.is_empty())

@@ -75,11 +75,7 @@ impl Client {
         if self.is_on_ethereum() {
             return Ok(Vec::new());
         }
-        if lookout.asked_in < newest.round {
-            let (unknown, ledger) = (self.committees().newest().epoch() + 1, self.network.roster());
-            self.network.catch_up(unknown, ledger.ledger_channel.clone()).await?;
-            lookout.asked_in = newest.round;
-        }
+        self.learn_closings(lookout, newest).await?;
         let (known, mut call) = (self.committees(), None);
         for round in lookout.windows.resume(newest).0..=newest.round.0 {
             let inbox;
@@ -112,6 +108,35 @@ impl Client {
     /// cannot overlook what is presented late (Z10).
     pub async fn newest_window(&self) -> Option<Window> {
         self.found_windows().await.pop()
+    }
+
+    /// The newest epoch whose closing header has settled, if settlement has stalled. After a restart,
+    /// nothing else in a round rules out the dropped headers until the new committee has posted (Z9).
+    pub(crate) async fn closed_if_stalled(&self, newest: &RoundHeader) -> Option<u64> {
+        if self.is_on_ethereum()
+            || newest.round < newest.settled_head.round.plus(Self::STALLED_ROUNDS)
+        {
+            return None;
+        }
+        // A server that gives no closing proofs can still prove what has settled.
+        _ = self.learn_closings(&mut *self.network.lookout.lock().await, newest).await;
+        let known = self.committees();
+        let closings = known.closings_from(known.pinned().epoch()).iter().map(|it| it.header());
+        closings.rev().find(|it| it.height <= newest.settled_height).map(|it| it.epoch)
+    }
+
+    /// Asks the ledger for closing proofs, once in each round.
+    async fn learn_closings(
+        &self,
+        lookout: &mut Lookout,
+        newest: &RoundHeader,
+    ) -> Result<(), Error> {
+        if lookout.asked_in < newest.round {
+            let (unknown, ledger) = (self.committees().newest().epoch() + 1, self.network.roster());
+            self.network.catch_up(unknown, ledger.ledger_channel.clone()).await?;
+            lookout.asked_in = newest.round;
+        }
+        Ok(())
     }
 
     async fn found_windows(&self) -> Vec<Window> {

@@ -8,7 +8,7 @@ use larkspur_proof::{
     FinalRound, Header, Height, Preconfirmation, SettlementProof, codec::Codec, merkle::Path,
 };
 
-use crate::{Client, Error, inclusion::settled};
+use crate::{Client, Contradiction, Error, inclusion::settled};
 
 impl Client {
     /// The verified settlement proof of each pre-confirmation, or `None` if it is not settled yet.
@@ -21,17 +21,39 @@ impl Client {
         held: &[Preconfirmation],
     ) -> Result<Vec<Option<SettlementProof>>, Error> {
         let mut proofs = Vec::new();
-        self.settle_into(held, &mut proofs).await.map(|()| proofs)
+        self.settle_each(held, &mut proofs, |_, error| Err(error)).await.map(|()| proofs)
     }
 
     /// As [`Self::settle`], but `proofs` keeps what was verified before any failure. The failure then
     /// applies to each `None`: a follower that cannot reach the ledger, for one, still proves what it
-    /// has, and fails as `stalled` because it cannot tell whether the rest is settled.
+    /// has, and fails as `stalled` because it cannot tell whether the rest is settled. It goes on past
+    /// those that the settled log contradicts, and then fails with the first contradiction.
     pub async fn settle_into(
         &self,
         held: &[Preconfirmation],
         proofs: &mut Vec<Option<SettlementProof>>,
     ) -> Result<(), Error> {
+        let mut first = None;
+        let note = |_, error| {
+            first.get_or_insert(error);
+            Ok(())
+        };
+        let outcome = self.settle_each(held, proofs, note).await;
+        first.map_or(outcome, Err)
+    }
+
+    /// As [`Self::settle_into`], but `on_contradiction` gets the index of each pre-confirmation that the
+    /// settled log contradicts, with the error. It goes on unless that fails.
+    pub async fn settle_each(
+        &self,
+        held: &[Preconfirmation],
+        proofs: &mut Vec<Option<SettlementProof>>,
+        mut on_contradiction: impl FnMut(usize, Error) -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        let mut unless_contradicted = |number, proof: Result<_, Error>| match proof {
+            Err(error) if is_about_one(&error) => on_contradiction(number, error).map(|()| None),
+            proof => proof,
+        };
         let mut by_height = BTreeMap::<Height, Vec<usize>>::new();
         for (number, preconfirmation) in held.iter().enumerate() {
             by_height.entry(preconfirmation.header().height).or_default().push(number);
@@ -58,7 +80,8 @@ impl Client {
                     let header = held[number].header();
                     if proved != Some(header) {
                         if !self.is_header_settled(header, &round, &header_path).await? {
-                            proofs[number] = Some(self.under_another_header(&held[number]).await?);
+                            let proof = self.under_another_header(&held[number]).await;
+                            proofs[number] = unless_contradicted(number, proof.map(Some))?;
                             continue;
                         }
                         proved = Some(header);
@@ -74,9 +97,12 @@ impl Client {
         }
         // A false one may be at a height that the settled log never reaches.
         if let Some(round) = newest.filter(|_| !by_height.is_empty()) {
+            let closed = self.closed_if_stalled(&round.header).await;
             for number in Vec::from_iter(by_height.into_values().flatten()) {
-                if round.header.rules_out(held[number].header()) {
-                    proofs[number] = settled(self.check(&held[number]).await?);
+                let header = held[number].header();
+                if round.header.rules_out(header) || closed >= Some(header.epoch) {
+                    let proof = self.check(&held[number]).await.map(settled);
+                    proofs[number] = unless_contradicted(number, proof)?;
                 }
             }
             self.look_for_a_window(&round.header).await;
@@ -123,4 +149,10 @@ impl Client {
         let proof = settled(self.check(held).await?);
         proof.filter(|it| it.header != *held.header()).ok_or(Error::UNRELATED_PROOF)
     }
+}
+
+/// Whether `error` contradicts one pre-confirmation, and says nothing of the others.
+fn is_about_one(error: &Error) -> bool {
+    let Error::Contradiction(found) = error else { return false };
+    matches!(**found, Contradiction::Refuted { .. } | Contradiction::Displaced { .. })
 }

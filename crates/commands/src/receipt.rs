@@ -110,17 +110,21 @@ impl Args {
             }
             Ok(())
         };
-        let mut unsettled = settle::settle(client, held, self.wait, keep).await?;
+        let mut left = settle::settle(client, held, self.wait, keep).await?;
         for file in bare {
             let (transaction, _) = self.read(&file, client).await?;
             match self.fetch(client, &transaction, None, output).await {
                 Ok(proof) => writer.write(&file, transaction, proof).await?,
                 // A dead one's exit code would say that all may be replaced.
-                Err(it) if matches!(it.exit(), Exit::Unknown | Exit::Dead) => unsettled.push(file),
+                Err(it) if matches!(it.exit(), Exit::Unknown | Exit::Dead) => {
+                    left.unsettled.push(file)
+                }
+                Err(it) if it.exit() == Exit::Violation => left.contradicted.push((file, it)),
+                Err(_) if !left.contradicted.is_empty() => left.unsettled.push(file),
                 Err(failure) => return Err(failure),
             }
         }
-        settle::report(total, &unsettled, output)
+        settle::report(total, left, output)
     }
 
     /// The transaction, and its verified pre-confirmation if the file is one.

@@ -1,4 +1,5 @@
 use std::{
+    collections::BTreeMap,
     io,
     path::{Path, PathBuf},
     time::Duration,
@@ -62,10 +63,11 @@ pub async fn run(args: Args, output: Output) -> Result {
         }
         Ok(())
     };
-    let unsettled = settle(&client, files, args.wait, keep).await?;
-    let reported = report(total, &unsettled, output);
-    match unsettled.is_empty() {
-        false if let Some(window) = client.open_window().await => {
+    let left = settle(&client, files, args.wait, keep).await?;
+    let may_present = !left.unsettled.is_empty() && left.contradicted.is_empty();
+    let reported = report(total, left, output);
+    match may_present {
+        true if let Some(window) = client.open_window().await => {
             reported.advise(present::describe(&window).1)
         }
         _ => reported,
@@ -75,43 +77,78 @@ pub async fn run(args: Args, output: Output) -> Result {
 /// A pre-confirmation's file, what that holds, and its verified settlement proof.
 pub type Settled<'a> = (&'a Path, &'a Preconfirmation, &'a SettlementProof);
 
-/// Hands `keep` all that has settled, and returns the other files.
+/// The files that have no settlement proof.
+pub struct Unproved {
+    pub unsettled: Vec<PathBuf>,
+    /// Those that the settled log contradicts. Each failure names its evidence.
+    pub contradicted: Vec<(PathBuf, Failure)>,
+}
+
+/// Hands `keep` all that has settled, and returns the other files. A contradiction ends any wait.
 pub async fn settle(
     client: &Client,
     mut files: Vec<PathBuf>,
     waits: bool,
     mut keep: impl AsyncFnMut(Vec<Settled<'_>>) -> Result,
-) -> Result<Vec<PathBuf>> {
+) -> Result<Unproved> {
     let known = client.committees();
     let mut held = Vec::from_par_iter(files.par_iter().map(|it| read(it, &known)))
         .into_iter()
         .collect::<Result<Vec<_>>>()?;
     let mut presenter = present::Presenter::default();
     loop {
-        let mut proofs = Vec::new();
-        let outcome = once_caught_up(async || client.settle_into(&held, &mut proofs).await).await;
+        let (mut proofs, mut refuted) = (Vec::new(), BTreeMap::new());
+        let ask = async || {
+            let note = |number, error| {
+                refuted.entry(number).or_insert_with(|| user::explain(error));
+                Ok(())
+            };
+            client.settle_each(&held, &mut proofs, note).await
+        };
+        let outcome = once_caught_up(ask).await;
         let all = files.iter().zip(&held).zip(&proofs);
         keep(all.filter_map(|((file, it), proof)| Some((&**file, it, proof.as_ref()?))).collect())
             .await?;
         match outcome {
             Err(error) if waits && error.is_transient() => {}
+            // No other failure may hide a contradiction.
+            Err(_) if !refuted.is_empty() => {}
             outcome => outcome.map_err(user::explain)?,
         }
-        let all = files.into_iter().zip(held).zip(proofs);
-        (files, held) = all.filter_map(|(it, proof)| proof.is_none().then_some(it)).unzip();
-        if files.is_empty() || !waits {
-            return Ok(files);
+        let is_open = |number: usize| proofs[number].is_none() && !refuted.contains_key(&number);
+        let is_open = Vec::from_iter((0..files.len()).map(is_open));
+        let contradicted =
+            Vec::from_iter(refuted.into_iter().map(|(number, it)| (files[number].clone(), it)));
+        let all = files.into_iter().zip(held).zip(is_open);
+        (files, held) = all.filter_map(|(it, is_open)| is_open.then_some(it)).unzip();
+        if files.is_empty() || !waits || !contradicted.is_empty() {
+            return Ok(Unproved { unsettled: files, contradicted });
         }
         presenter.present(&files, client).await;
         tokio::time::sleep(POLL_INTERVAL).await;
     }
 }
 
-pub fn report(total: usize, unsettled: &[PathBuf], output: Output) -> Result {
-    let settled = total - unsettled.len();
+/// Prints the counts and each contradicted file, and fails with the worst outcome.
+pub fn report(total: usize, left: Unproved, output: Output) -> Result {
+    let Unproved { unsettled, contradicted } = left;
+    let settled = total - unsettled.len() - contradicted.len();
     let names = Vec::from_iter(unsettled.iter().map(|file| file.to_string_lossy()));
-    let summary = json!({ "settled": settled, "unsettled": names });
-    output.print(&summary, format!("settled: {settled} of {total}"))?;
+    let mut summary = json!({ "settled": settled, "unsettled": names });
+    let (mut lines, mut listed) = (vec![format!("settled: {settled} of {total}")], Vec::new());
+    for (file, failure) in &contradicted {
+        let (file, error, advice) = (file.to_string_lossy(), failure.message(), failure.advice());
+        lines.push(format!("contradicted: {file}: {error}\n  {}", advice.unwrap_or_default()));
+        listed.push(json!({ "file": file, "error": error, "advice": advice }));
+    }
+    if !listed.is_empty() {
+        summary["contradicted"] = listed.into();
+    }
+    let printed = output.print(&summary, lines.join("\n"));
+    if let Some((file, failure)) = contradicted.into_iter().next() {
+        return Err(failure.context(file.display().to_string()));
+    }
+    printed?;
     let Some(first) = names.first() else { return Ok(()) };
     Err(Failure::new(Exit::Unknown, anyhow!("not settled yet: {}, such as {first}", names.len()))
         .advise("run it again after the ledger's next round, or pass --wait"))

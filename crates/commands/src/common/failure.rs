@@ -62,6 +62,11 @@ impl Failure {
         format!("{:#}", self.error)
     }
 
+    /// What to do next, if it says.
+    pub fn advice(&self) -> Option<&str> {
+        self.advice.as_deref()
+    }
+
     /// The exit code that it causes.
     pub fn exit(&self) -> Exit {
         self.exit
