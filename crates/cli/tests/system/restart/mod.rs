@@ -1,6 +1,7 @@
 //! Restarts: each of the three disasters under load, and a committee that must not be restarted.
 
 mod drill;
+mod dropped;
 mod holders;
 mod known_issues;
 mod seen;
