@@ -6,7 +6,7 @@ use std::{
     io::ErrorKind,
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
-    time::UNIX_EPOCH,
+    time::{SystemTime, UNIX_EPOCH},
 };
 
 use anyhow::{Context, Result, ensure};
@@ -44,14 +44,14 @@ impl Directory {
     pub fn read(path: &Path) -> Result<Self> {
         let doubt = Some("its release kept no record of where it was made".into());
         let (mut this, mut is_marked) = (Self { doubt, ..Self::default() }, false);
-        let mut latest_search = None;
+        let (mut latest_search, mut identity) = (None, None);
         for entry in fs::read_dir(path)? {
             let entry = entry?;
             let (name, file) = (entry.file_name(), entry.path());
             match Vec::from_iter(name.to_string_lossy().split('.'))[..] {
                 ["larkspur-wallet"] => is_marked = true,
                 ["unused"] => this.may_share_identity = true,
-                ["identity"] => this.read_identity(path, &file)?,
+                ["identity"] => identity = Some(file),
                 ["found", _, number] if number.parse::<u64>().is_ok() => this.read_found(&file)?,
                 ["copy", origin] => {
                     let is_unfinished = !path.join(format!("copy.{origin}.whole")).try_exists()?;
@@ -73,6 +73,9 @@ impl Directory {
                 }
                 _ => {}
             }
+        }
+        if let Some(file) = identity {
+            this.read_identity(path, &file)?;
         }
         ensure!(is_marked || !this.keys.is_empty(), "it holds no wallet");
         ensure!(this.found.is_empty() || !this.identity.is_empty(), "its `identity` is missing");
@@ -114,10 +117,21 @@ impl Directory {
             Some(format!(
                 "the note {note} is missing or behind: set XDG_STATE_HOME as the wallet had it"
             ))
+        } else if !self.is_older_than_every_attempt(&note) {
+            // A wallet writes a lost note anew, as long as the tally then is.
+            let note = note.display();
+            Some(format!("the note {note} is not older than the wallet's first payment"))
         } else {
             None
         };
         Ok(())
+    }
+
+    /// It is false if the file system keeps no times of birth.
+    fn is_older_than_every_attempt(&self, file: &Path) -> bool {
+        let attempts = self.keys.values().flat_map(BTreeMap::values);
+        let mut saved = attempts.filter_map(|it| it.transaction.as_deref());
+        birth(file).is_some_and(|born| saved.all(|it| birth(it) > Some(born)))
     }
 
     fn read_found(&mut self, file: &Path) -> Result<()> {
@@ -142,6 +156,10 @@ fn length(file: &Path) -> Result<u64> {
         Err(it) if matches!(it.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => Ok(0),
         found => Ok(found.with_context(|| format!("cannot read {}", file.display()))?.len()),
     }
+}
+
+fn birth(file: &Path) -> Option<SystemTime> {
+    fs::metadata(file).and_then(|it| it.created()).ok()
 }
 
 /// A file's text without its checksum.

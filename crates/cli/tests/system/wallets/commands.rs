@@ -264,10 +264,14 @@ fn export_never_takes_damage_for_an_unpaid_key() {
     }
 }
 
-/// Makes `4e01fe61-python` look as if it had been made where it now is, and drops its open attempt.
+/// Makes `4e01fe61-python` look as if it had been made where it now is, and drops its open attempt. Its
+/// note is empty, and older than its attempts.
 fn wallet_in_place() -> TempDir {
     let dir = released_wallets();
-    let script = "rm 626567756e.*; echo $(cut -d' ' -f1,2 identity | head -1) \
+    let script = "mkdir -p ../larkspur/wallets; note=../larkspur/wallets/$(head -c 32 identity); \
+                  touch $note; until [ later -nt $note ]; do touch later; done; \
+                  for it in *.lktx; do cp $it new; mv new $it; done; \
+                  rm 626567756e.*; echo $(cut -d' ' -f1,2 identity | head -1) \
                   $(stat -c %i .)-$(stat -c %i-%.3W tally | tr -d .) | sed 's/-0000$/-0/' > line; \
                   (cat line; sha256sum line | head -c 64) > identity";
     let wallet = dir.path().join("4e01fe61-python");
@@ -300,8 +304,7 @@ fn export_knows_a_directory_that_is_where_it_was_made() {
     let read = |name| fs::read(dir.path().join("4e01fe61-python").join(name)).unwrap();
     let (notes, tally) = (dir.path().join("larkspur/wallets"), read("tally"));
     let note = notes.join(str::from_utf8(&read("identity")[..32]).unwrap());
-    fs::create_dir_all(notes).unwrap();
-    // With no note, or only that of its making, it may be on a volume that was rolled back.
+    // With an empty note, or only that of its making, it may be on a volume that was rolled back.
     for next in [&tally[..1], &tally] {
         let (code, lines, said) = export();
         assert!(code == 5 && said.contains(note.to_str().unwrap()), "{said}");
@@ -311,6 +314,50 @@ fn export_knows_a_directory_that_is_where_it_was_made() {
     let (code, lines, said) = export();
     assert!(code == 0 && as_told(&lines).contains(&"cancelled\tcancelled".into()), "{said}");
     assert!(as_told(&lines).contains(&"never used\tunpaid".into()));
+
+    // A wallet writes a lost note anew at its next sending, even if its volume was rolled back.
+    fs::remove_file(&note).unwrap();
+    for _ in ["it is lost", "it is written anew"] {
+        let (code, lines, said) = export();
+        assert!(
+            code == 5 && said.contains(note.to_str().unwrap()),
+            "a new note is trusted: {said}"
+        );
+        assert!(as_told(&lines).contains(&"never used\tunknown".into()));
+        fs::write(&note, &tally).unwrap();
+    }
+}
+
+#[test]
+fn export_calls_no_line_unpaid_that_may_be_a_known_number_or_have_a_known_key_as_a_word() {
+    let dir = released_wallets();
+    for key in ["1017", "1799624246595123456", "order-17", "17.50"] {
+        let file = format!("4e01fe61-python/{}.0.lktx", hex::encode(key));
+        fs::write(dir.path().join(file), "cancelled\n").unwrap();
+    }
+    let garbled = [
+        "1017.0",
+        "1017,00",
+        "1,017",
+        "1.017,00",
+        "1 017",
+        "1'017",
+        "1.017e3",
+        "1017.0 500",
+        "17.5",
+        "1.7996242465951235e+18",
+        "1.8e+18",
+        "1799624246595123500",
+        "1799624246595120000",
+        "order-17 500",
+        "5 order 1 Bo",
+    ];
+    let new = ["1018", "10170", "1799624246596123456", "order-17-2", "order-18 500", "12e4"];
+    fs::write(dir.path().join("keys"), [&garbled[..], &new].concat().join("\n")).unwrap();
+    let (_, lines, _) = run(dir.path(), None, "wallet export 4e01fe61-python --newest --keys keys");
+    let outcome = |key: &str| &lines.iter().find(|it| it["key"] == key).unwrap()["outcome"];
+    garbled.iter().for_each(|line| assert_eq!(outcome(line), "unknown", "{line:?}"));
+    new.iter().for_each(|key| assert_eq!(outcome(key), "unpaid", "{key:?}"));
 }
 
 #[test]
