@@ -18,7 +18,7 @@ Each page has the follower's newest certified header. All three SDKs verify it, 
 | Wait before every page | Each page of a long search would take up to a second on an idle network. |
 | **Read the page, and only if it would be the last, wait and read it again** | Chosen. |
 
-A follower of the settled log is always rounds behind the clock. For a span that has not ended it asks the ledger for the settled height, at most once a second for all searches together.
+A follower of the settled log is always rounds behind the clock. For a span that has not ended it asks the ledger for the settled height, at most once a second for all searches together. [That exception was a bug](3372-bug-a-settled-only-follower-gave-a-part-as-the-whole.md), and is gone.
 
 **Tests.** The module `short_searches`, and `a_client_takes_a_last_page_only_if_a_header_shows_that_it_covers_the_span` with its twins in Python and TypeScript. The older tests of pages searched a log of 1970 with no end to the span, and expected the short answer. They now end the span with the log.
 

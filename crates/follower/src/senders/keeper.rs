@@ -15,7 +15,6 @@ use tokio::{
 
 use super::{
     index::{Index, Matches},
-    present::SettledHeight,
     tables::IndexError,
     vouchers::Window,
 };
@@ -41,7 +40,6 @@ pub struct Keeper {
     failure: watch::Sender<Option<IndexError>>,
     fresh: Mutex<VecDeque<Batch>>,
     height: watch::Sender<Height>,
-    pub(super) settled_height: SettledHeight,
 }
 
 impl Keeper {

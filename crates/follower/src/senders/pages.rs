@@ -13,7 +13,7 @@ use larkspur_proof::{CertifiedHeader, Header, Height};
 use larkspur_store::ProvedEntry;
 
 use super::{
-    excerpt_of, index::Matches, present::Moment, readers::Reading, still_indexing, vouchers::Window,
+    excerpt_of, index::Matches, present::now_ms, readers::Reading, still_indexing, vouchers::Window,
 };
 use crate::shared::Shared;
 
@@ -48,12 +48,12 @@ impl Shared {
         query: Query,
         encode: impl FnOnce(Page, &CertifiedHeader) -> T + Send + 'static,
     ) -> Result<T, Refusal> {
-        let asked = Moment::now();
+        let asked_ms = now_ms();
         let mut found = self.search(connection, &query).await?;
         if found.page.is_last && found.page.searched_until_ms < query.until_ms {
             // It holds no memory, and none of its party's turns, while it waits.
             drop(found);
-            self.reach(query.until_ms, asked).await?;
+            self.reach(query.until_ms.min(asked_ms)).await?;
             found = self.search(connection, &query).await?;
         }
         let (shared, Found { mut page, batches, tip, _held }) = (self.clone(), found);

@@ -88,16 +88,17 @@ async fn a_search_up_to_the_present_has_a_payment_of_a_moment_ago() {
 }
 
 #[tokio::test]
-async fn a_follower_of_the_settled_log_answers_up_to_the_present_only_while_it_hears_the_ledger() {
-    let (mut stage, _, client) = with_three_payments(Upstream::Ledger).await;
-    assert_eq!(eventually("an answer", async || count(&client, u64::MAX).await.ok()).await, 3);
-    // More may yet settle in this span.
-    assert_refuses(&stage, 4_000).await;
-    stage.stop();
-    stage.silence_ledger();
-    stage.start();
-    stage.until_status("indexed_height", 3.into()).await;
-    assert_refuses(&stage, u64::MAX).await;
+async fn a_follower_of_the_settled_log_answers_up_to_the_present_only_once_that_has_settled() {
+    let (stage, mut chain, client) = with_three_payments(Upstream::Ledger).await;
+    assert_eq!(count(&client, 3_001).await.unwrap(), 3);
+    // It has all that has settled, but members may have confirmed more.
+    tokio::join!(assert_refuses(&stage, 4_000), assert_refuses(&stage, u64::MAX));
+
+    chain.add(3..4);
+    chain.batches.push(chain.log.append(now_ms() + 200_000, Vec::new()));
+    stage.settle(&chain).await;
+    stage.until_status("indexed_height", 5.into()).await;
+    assert_eq!(count(&client, u64::MAX).await.unwrap(), 4);
 }
 
 #[tokio::test]
