@@ -4,7 +4,7 @@
 
 **Cause.** `from_id` normalises the order's name, but the guides put the id into the payload as it came.
 
-**Fix.** In all three SDKs, and so in `larkspur order --id`, `from_id` refuses a payload that has the id in another case than the name, with or without hyphens. The guides put the name in the payload.
+**Fix.** In all three SDKs, and so in `larkspur order --id`, `from_id` refuses a payload that has the id in another case than the name, with or without hyphens. The guides put the name in the payload, until [that proved wrong](3374-bug-the-guides-respelt-an-id-that-was-already-paid.md).
 
 **Why it does not correct the payload.** An order that 0.3.0 made would get other bytes, and its retry after the upgrade would be another payment. For the same reason `paying.md` shows how to keep the payloads of earlier requests. Saved orders decode as before.
 

@@ -60,7 +60,7 @@ def new_ids():
     return f"{digits[:8]}-{digits[8:]}-7cc3-98c4-dc0c0c07398f", f"{ulid}TSV4RRFFQ69G5FAV"
 
 
-async def test_a_request_whose_id_changes_case_is_paid_once_in_python_and_typescript(network):
+async def test_the_guides_refuse_a_requests_id_in_the_other_case_and_never_rewrite_it(network):
     names = {"Order": Order, "Wallet": Wallet, "committee": network.committee}
     names["key"] = key = SenderKey(bytes([7] * 32))
     exec(block("docs/integrate/python.md", "async def pay("), names)
@@ -72,11 +72,20 @@ async def test_a_request_whose_id_changes_case_is_paid_once_in_python_and_typesc
         const sender = {{ publicKey: "{key.public.hex()}" }};
         {order_for}
         console.log(orderFor(process.argv[1]).attemptId(0));"""
+    node = ["node", "--input-type=module", "-e", script]
     async with Client(network.committee) as client:
         for id in new_ids():
-            paid = set()
-            for spelling in id.upper(), id.lower():
-                paid.add((await names["pay"](Wallet(client, key), spelling)).transaction.id.hex())
-                node = ["node", "--input-type=module", "-e", script, spelling]
-                paid.add(subprocess.check_output(node, cwd=network.dir, text=True).strip())
-            assert len(paid) == 1
+            # The order that the guides of 0.3.0 paid.
+            old = Order.from_id(
+                network.committee.network, key.public, id, f"pay 5 for {id}".encode()
+            )
+            paid = await names["pay"](Wallet(client, key), id)
+            said = subprocess.check_output([*node, id], cwd=network.dir, text=True)
+            assert paid.transaction.id.hex() == said.strip() == old.attempt_id(0).hex()
+
+            # They paid this too, with another payload, so to correct it would be to pay it again.
+            other = id.swapcase()
+            with pytest.raises(ValueError, match="case"):
+                await names["pay"](Wallet(client, key), other)
+            ran = subprocess.run([*node, other], cwd=network.dir, capture_output=True, text=True)
+            assert ran.returncode != 0 and "case" in ran.stderr and not ran.stdout
