@@ -3,7 +3,7 @@
 
 use std::path::Path;
 
-use larkspur_client::{Client, Inclusion, Order, Paid, Placement};
+use larkspur_client::{Client, Order, Paid, Placement};
 use larkspur_proof::Transaction;
 
 use crate::user;
@@ -23,7 +23,7 @@ pub async fn paid(client: &Client, order: &Order, file: &Path, now_ms: u64) -> O
             && proof.id() == transaction.id()
             // Of any other, the wallet may now find the exact position.
             && (proof.header().is_some() || transaction.is_ledger_only())
-            && stands(client, &proof).await
+            && user::stands(client, &proof).await
         {
             let position = Placement::of(&proof, &transaction);
             return Some(Paid { transaction, position, proof: user::encode(&proof).1.into() });
@@ -47,10 +47,4 @@ fn expired_attempt(
             && it.id().expiry_ms() < now_ms
             && it.verify_signed(client.committee()).is_ok()
     })
-}
-
-/// A restart may have dropped a pre-confirmation, which only the ledger can tell.
-async fn stands(client: &Client, proof: &Inclusion) -> bool {
-    let Inclusion::Certified(held) = proof else { return proof.is_final() };
-    client.check(held).await.is_ok_and(|it| it.is_final() && it.header() == proof.header())
 }

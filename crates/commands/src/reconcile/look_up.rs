@@ -83,7 +83,8 @@ pub async fn attempt_to_report(
     Ok(order.attempt_id(last))
 }
 
-/// It fails if the ledger does not answer, as a member cannot say that something has not settled.
+/// It fails if the ledger does not answer, as a member cannot say that something has not settled. If no member
+/// answers, what the ledger lacks is unknown.
 async fn inclusion_of(client: &Client, id: TxId) -> Result<Option<Inclusion>> {
     let ledger = ask(async || client.ledger_inclusion(Key::Id(id)).await).await?;
     if let Some(Some(found)) = &ledger
@@ -91,11 +92,13 @@ async fn inclusion_of(client: &Client, id: TxId) -> Result<Option<Inclusion>> {
     {
         return Ok(ledger.flatten());
     }
-    let certified = ask(async || client.lookup(Key::Id(id)).await).await;
-    match (ledger, certified.map(|it| it.flatten().map(Inclusion::Certified))) {
-        (None, Ok(Some(certified))) => by_position(client, &certified).await,
-        (Some(Some(slot)), certified) => Ok(certified.ok().flatten().or(Some(slot))),
-        (_, certified) => certified,
+    let certified = match while_busy(async || client.lookup(Key::Id(id)).await).await {
+        Err(Error::Refused(_)) => None,
+        answer => answer.map_err(user::explain)?.map(Inclusion::Certified),
+    };
+    match (ledger, certified) {
+        (None, Some(certified)) => by_position(client, &certified).await,
+        (ledger, certified) => Ok(certified.or(ledger.flatten())),
     }
 }
 

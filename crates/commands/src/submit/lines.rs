@@ -3,10 +3,12 @@
 use std::{
     fs, io,
     path::{Path, PathBuf},
+    time::UNIX_EPOCH,
 };
 
 use anyhow::{Context, anyhow};
-use larkspur_client::{Client, Outcome, Route, Submission};
+use futures::{StreamExt, stream};
+use larkspur_client::{Client, Inclusion, Outcome, Route, Submission};
 use larkspur_proof::{Preconfirmation, Transaction, Via, codec::Codec};
 use larkspur_store::small_file::{self, Writing};
 use rayon::prelude::*;
@@ -25,6 +27,8 @@ pub const SAVED: &str = "transactions";
 const LINE_FILES: [&str; 5] = ["lkpc", "lktx", "lksp", "lkfp", "receipt.json"];
 const SENT: &str =
     "the lines were sent: run this again with the same --dir, as a new one would send them anew";
+/// Each takes a few calls to the ledger.
+const SAVED_PROOFS_AT_ONCE: usize = 32;
 /// The lines' 64 MiB, and their envelopes.
 pub const MAX_SAVED_MIB: u64 = 80;
 
@@ -62,7 +66,9 @@ pub async fn submit(
     mention_extras(&numbers, &payloads, output);
     refuse_leftovers(dir, &numbers)?;
     let transactions = saved(dir, signing.sign_all(client, &payloads, via).await?, signing)?;
-    let (outcomes, known) = (outcomes(client, &transactions, route).await, client.committees());
+    let mut outcomes = saved_outcomes(client, dir, &transactions, &numbers).await;
+    send_the_rest(client, &transactions, route, &mut outcomes).await;
+    let known = client.committees();
     let keep = |((transaction, outcome), line): ((&Transaction, &Outcome), &usize)| {
         let path = dir.join(line.to_string());
         match outcome {
@@ -154,13 +160,53 @@ fn saved(dir: &Path, new: Vec<Transaction>, signing: &TransactionArgs) -> Result
         .advise("nothing was sent. Keep that file. Give a new --dir only for lines that were never submitted, as it submits every line anew")
 }
 
-async fn outcomes(client: &Client, transactions: &[Transaction], route: Route) -> Vec<Outcome> {
+/// Members forget the id of an expired transaction. Its line is confirmed if its saved proof has settled.
+async fn saved_outcomes(
+    client: &Client,
+    dir: &Path,
+    transactions: &[Transaction],
+    numbers: &[usize],
+) -> Vec<Outcome> {
     let mut outcomes = vec![Outcome::Unknown { last_refusal: None }; transactions.len()];
+    let now_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+    let file = |index: usize| dir.join(format!("{}.lkpc", numbers[index]));
+    let is_old = |&it: &usize| transactions[it].id().expiry_ms() < now_ms && file(it).exists();
+    let old = Vec::from_iter((0..transactions.len()).filter(is_old));
+    // Otherwise each line would wait for a ledger that does not answer.
+    if old.is_empty() || client.ledger_status().await.is_err() {
+        return outcomes;
+    }
+    let check = async |index: usize| {
+        let proof = user::read_proof(&file(index), client).await.ok()?;
+        let stands = proof.id() == transactions[index].id() && user::stands(client, &proof).await;
+        stands.then_some((index, proof))
+    };
+    let mut checked = stream::iter(old).map(check).buffer_unordered(SAVED_PROOFS_AT_ONCE);
+    while let Some(found) = checked.next().await {
+        if let Some((index, Inclusion::Certified(proof))) = found {
+            outcomes[index] = Outcome::Confirmed(proof);
+        }
+    }
+    outcomes
+}
+
+async fn send_the_rest(
+    client: &Client,
+    transactions: &[Transaction],
+    route: Route,
+    outcomes: &mut [Outcome],
+) {
+    let is_open = |&it: &usize| !matches!(outcomes[it], Outcome::Confirmed(_));
+    let submission =
+        |it: usize| Submission { transaction: transactions[it].clone(), token: it as u64, route };
+    let open = Vec::from_iter((0..transactions.len()).filter(is_open).map(submission));
+    if open.is_empty() {
+        return;
+    }
     let (submitter, mut answers) = client.bulk();
-    let submission = |(transaction, token)| Submission { transaction, token, route };
     client.ready().await;
     let sending = async move {
-        submitter.submit(transactions.iter().cloned().zip(0..).map(submission).collect()).await;
+        submitter.submit(open).await;
     };
     let reading = async {
         while let Some(some) = answers.next().await {
@@ -168,5 +214,4 @@ async fn outcomes(client: &Client, transactions: &[Transaction], route: Route) -
         }
     };
     tokio::join!(sending, reading);
-    outcomes
 }

@@ -26,7 +26,7 @@ pub(crate) use self::{
     promise::Promise,
     proofs::{
         Summary, committees_for, decode_proof, encode, invalid, learn, learn_epoch_of, learn_file,
-        read_closing_proofs, read_proof, verify_held, verify_proof, wait_for_epoch_of,
+        read_closing_proofs, read_proof, stands, verify_held, verify_proof, wait_for_epoch_of,
     },
     receipt::{Receipt, Settlement},
     rewriting::{Old, write_again, write_proof, write_transaction},

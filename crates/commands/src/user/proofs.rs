@@ -28,6 +28,12 @@ pub async fn read_proof(path: &Path, client: &Client) -> Result<Inclusion> {
     verify_held(path, &inclusion, client).await.map(|()| inclusion)
 }
 
+/// Whether a verified proof is final. A restart may have dropped a pre-confirmation, which only the ledger can tell.
+pub async fn stands(client: &Client, proof: &Inclusion) -> bool {
+    let Inclusion::Certified(held) = proof else { return proof.is_final() };
+    client.check(held).await.is_ok_and(|it| it.is_final() && it.header() == proof.header())
+}
+
 /// [`verify_proof`], but the ledger decides on a pre-confirmation that its epoch's closing header rules
 /// out. A restart may have kept its position (Z9), and otherwise there is evidence.
 pub async fn verify_held(path: &Path, inclusion: &Inclusion, client: &Client) -> Result {

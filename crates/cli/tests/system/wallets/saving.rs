@@ -125,3 +125,39 @@ async fn reanchor_proves_the_other_files_although_one_is_damaged() {
     assert_eq!((code, lines), (5, vec![expected]));
     verify(&desk, "new/1.lksp new/2.lksp new/2.receipt.json").await;
 }
+
+/// Returns the flags for a command that reaches the ledger, and no member.
+async fn without_members(desk: &Desk) -> &'static str {
+    let mut file = desk.customer.stage.cluster.committee().file().clone();
+    file.members.iter_mut().for_each(|it| it.url = "http://127.0.0.1:0".into());
+    desk.write("no-members.json", serde_json::to_vec(&file).unwrap());
+    desk.must("epoch fetch --out epochs.lkcp").await;
+    "--committee no-members.json --closing-proofs epochs.lkcp"
+}
+
+#[tokio::test]
+async fn reconcile_reports_an_unpaid_order_while_no_member_answers() {
+    let desk = Desk::new().await;
+    order(&desk, 1).await;
+    let flags = without_members(&desk).await;
+    let (code, lines, said) = desk.run(&format!("reconcile orders --out day.csv {flags}")).await;
+    assert_eq!(code, 5, "{said}");
+    assert!(lines[0]["unknown"] == 1 && desk.dir.path().join("day.csv").exists());
+}
+
+#[tokio::test]
+async fn an_expired_lines_saved_proof_needs_no_member() {
+    let desk = Desk::new().await;
+    desk.write("list.txt", "pay 1\npay 2\n");
+    let first = desk.must(&format!("{SUBMIT} --lifetime 15")).await;
+    let expired_ms = unix_ms() + 15_000;
+    desk.must("settle out --wait").await;
+    until("they expire", async || unix_ms() > expired_ms).await;
+    let flags = without_members(&desk).await;
+    assert_eq!(desk.must(&format!("{SUBMIT} {flags}")).await, first);
+
+    // Another line's proof is no answer.
+    desk.write("out/2.lkpc", fs::read(desk.dir.path().join("out/1.lkpc")).unwrap());
+    let (_, lines, _) = desk.run(SUBMIT).await;
+    assert_ne!(lines[1]["position"], first[0]["position"]);
+}
