@@ -105,11 +105,13 @@ impl Wallet {
         self.run(order, None).await
     }
 
-    /// How far the log has been searched for the order's open attempt, if that needs a search. While this rises
-    /// from one unknown outcome to the next, call again at once, as only this process can go on from there.
-    pub fn searched(&self, order: &Order) -> Option<Height> {
-        let open = lock(&self.dead).get(&(order.attempt_id(0), order.step_ms)).copied();
-        self.client.network.searches.reached(&order.attempt(open.unwrap_or(0)))
+    /// The number of the order's open attempt, and how far the log has been searched for it, if it needs a
+    /// search. While this pair rises from one unknown outcome to the next, call again at once, as only this
+    /// process can go on from there. The height alone may fall, when the next attempt's search begins.
+    pub fn searched(&self, order: &Order) -> Option<(u32, Height)> {
+        let schedule = (order.attempt_id(0), order.step_ms);
+        let open = lock(&self.dead).get(&schedule).copied().unwrap_or(0);
+        Some((open, self.client.network.searches.reached(&order.attempt(open))?))
     }
 
     async fn run(&self, order: &Order, via: Option<Via>) -> Result<Payment, WalletError> {

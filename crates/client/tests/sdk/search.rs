@@ -62,6 +62,7 @@ async fn a_wallet_says_how_far_its_search_for_an_order_has_come() {
     let stage = Stage::new(&[Behaviour::Honest; 4]).await;
     let (key, network) = (stage.fixture.sender.clone(), stage.fixture.committee.network());
     let order = Order::new(network, key.public(), "k", Chain::START_MS + 10_000, "pay");
+    let order = Order { step_ms: 1, ..order };
     let wallet = Wallet::new(stage.client().await, key);
     stage.ledger.has_pruned_ids.set(()).unwrap();
     stage.ledger.chain.certify(&[]);
@@ -69,5 +70,8 @@ async fn a_wallet_says_how_far_its_search_for_an_order_has_come() {
     assert_eq!(wallet.searched(&order), None);
     assert_eq!(wallet.outcome(&order).await.unwrap(), Payment::Lapsed);
     // As the order has lapsed, its twin stands in for an attempt that is still open.
-    assert_eq!(wallet.searched(&Order { name: "twin".into(), ..order }), Some(Height(2)));
+    let before = wallet.searched(&Order { name: "twin".into(), ..order.clone() });
+    assert_eq!(before, Some((0, Height(2))));
+    // An attempt that is proved dead is progress, although the height has not risen.
+    assert!(wallet.searched(&order) > before);
 }
