@@ -1,6 +1,9 @@
 //! The feed of chosen senders, and the pages of their entries.
 
-use std::{fs, time::Duration};
+use std::{
+    fs,
+    time::{Duration, UNIX_EPOCH},
+};
 
 use futures::stream::BoxStream;
 use larkspur_api::{
@@ -85,7 +88,14 @@ async fn without_a_follower_the_entries_are_picked_from_whole_batches() {
     assert_gives_the_chosen(&stage, &chain, vec!["http://127.0.0.1:0".into()]).await;
 }
 
-/// A follower that has indexed `batches` of six entries, a second apart, in which fifty senders take turns.
+/// Adds an empty batch whose log time is later than any request of the test, so that a span may have no end.
+fn pass_the_present(chain: &mut Chain) {
+    let later_ms = UNIX_EPOCH.elapsed().unwrap().as_millis() as u64 + 280_000;
+    chain.batches.push(chain.log.append(later_ms, Vec::new()));
+}
+
+/// A follower that has indexed `batches` of six entries, a second apart, in which fifty senders take turns,
+/// and then an empty one.
 async fn indexed(batches: u64, payload: &[u8]) -> (Stage, Chain, Client) {
     let (mut stage, mut chain) = Stage::new().await;
     (stage.config.role, stage.config.begin, stage.config.retention) =
@@ -103,9 +113,10 @@ async fn indexed(batches: u64, payload: &[u8]) -> (Stage, Chain, Client) {
             .map(|salt| TransactionDraft { salt, ..draft }.sign(&key(salt % 50)));
         chain.batches.push(chain.log.append(height * 1_000, signed.collect()));
     }
+    pass_the_present(&mut chain);
     stage.serve(0..4, &chain);
     stage.start();
-    stage.until_status("indexed_height", batches.into()).await;
+    stage.until_status("indexed_height", (batches + 1).into()).await;
     let options = Options {
         follower_urls: vec!["http://127.0.0.1:0".into(), stage.url()],
         ..Options::default()
@@ -118,9 +129,8 @@ fn query(senders: impl IntoIterator<Item = u64>) -> Query {
     Query::of(Senders::new(senders.into_iter().map(|it| key(it).public())).unwrap())
 }
 
-/// Compares all the pages with the chain, and returns them. The chain ended in 1970, so the span ends with it.
+/// Compares all the pages with the chain, and returns them.
 async fn assert_finds(client: &Client, chain: &Chain, query: Query) -> Vec<larkspur_client::Page> {
-    let query = Query { until_ms: query.until_ms.min(chain.log.last.log_time_ms + 1), ..query };
     let (mut search, mut pages) = (client.find_entries(query.clone()), Vec::new());
     while let Some(page) = search.next().await.unwrap() {
         pages.push(page);
@@ -136,21 +146,27 @@ async fn assert_finds(client: &Client, chain: &Chain, query: Query) -> Vec<larks
         Vec::from_iter(pages.iter().flat_map(|it| &it.excerpts).flat_map(Excerpt::positions)),
         expected
     );
-    assert_eq!(pages.last().unwrap().searched_until_ms, query.until_ms);
+    assert_eq!(
+        pages.last().unwrap().searched_until_ms,
+        query.until_ms.min(chain.log.last.log_time_ms + 1)
+    );
     pages
 }
 
 #[tokio::test]
 async fn pages_have_exactly_the_entries_of_a_span_of_time_and_share_their_certificates() {
     let (stage, chain, client) = indexed(530, b"").await;
-    for since_ms in [0, 1_000, 1_001, 256_000, 530_000, 530_001] {
-        for until_ms in [0, 1_000, 1_001, 300_000, 530_000, 530_001] {
+    let end_ms = chain.log.last.log_time_ms + 1;
+    for since_ms in [0, 1_000, 1_001, 256_000, 530_000, 530_001, end_ms] {
+        for until_ms in [0, 1_000, 1_001, 300_000, 530_000, 530_001, end_ms, u64::MAX] {
             assert_finds(&client, &chain, Query { since_ms, until_ms, ..query([6, 7, 30]) }).await;
         }
     }
     assert_finds(&client, &chain, Query { from: Height(100), since_ms: 5_000, ..query([1]) }).await;
     assert_finds(&client, &chain, query([77])).await;
-    for (time_ms, height) in [(0, 1), (1_000, 1), (1_001, 2), (530_000, 530), (530_001, 531)] {
+    for (time_ms, height) in
+        [(0, 1), (1_000, 1), (1_001, 2), (530_000, 530), (530_001, 531), (end_ms, 532)]
+    {
         assert_eq!(client.height_at(time_ms).await.unwrap(), Height(height));
     }
 
@@ -199,7 +215,7 @@ async fn an_index_that_is_lost_or_damaged_is_built_again_and_a_late_feed_reads_i
         stage.stop();
         harm();
         stage.start();
-        stage.until_status("indexed_height", 20.into()).await;
+        stage.until_status("indexed_height", 21.into()).await;
         eventually("it answers", async || client.height_at(0).await.ok()).await;
         assert_finds(&client, &chain, query(0..9)).await;
         assert_gives_the_chosen(&stage, &chain, vec![stage.url()]).await;
@@ -212,9 +228,10 @@ async fn a_search_from_before_the_log_of_a_follower_is_refused_and_not_cut_short
     (0..5).for_each(|salt| _ = chain.add(salt..salt + 1));
     stage.settle(&chain).await;
     grow(&mut chain);
+    pass_the_present(&mut chain);
     stage.serve(0..4, &chain);
     stage.start();
-    stage.until_status("indexed_height", 10.into()).await;
+    stage.until_status("indexed_height", 11.into()).await;
     let options = Options { follower_urls: vec![stage.url()], ..Options::default() };
     let client = Client::new(stage.committee.clone(), options).unwrap();
     let too_early = client.find_entries(Query { since_ms: 4_000, ..query([0]) }).next().await;
