@@ -1,5 +1,6 @@
 """The feed of chosen senders, from real followers."""
 
+import asyncio
 import base64
 import json
 import os
@@ -99,6 +100,15 @@ async def test_it_needs_a_follower_and_a_list_of_keys(dev):
                 client.follow_senders(senders)
 
 
+async def until_searchable(client, span):
+    async with asyncio.timeout(60):
+        while True:
+            try:
+                return [page async for page in client.find_entries(CHOSEN, **span)]
+            except Refusal as refusal:
+                assert refusal.code == "catching_up"
+
+
 async def test_pages_give_a_span_of_time_whichever_follower_is_down(dev, followers):
     start = max([await newest_height(dev, url) for url in followers])
     async with Client(dev.committee, Options(follower_urls=list(followers))) as client:
@@ -106,13 +116,10 @@ async def test_pages_give_a_span_of_time_whichever_follower_is_down(dev, followe
         times = [it.certified.header.log_time_ms for it in (expected[0], later[0])]
         span = {"since_ms": times[0], "until_ms": times[1], "from_height": start}
         next(iter(followers.values())).kill()
-        pages = []
-        while not pages:
-            try:
-                pages = [page async for page in client.find_entries(CHOSEN, **span)]
-            except Refusal as refusal:
-                # The last follower's refusal is raised, and that may be the dead one's.
-                assert refusal.code in ("catching_up", "unreachable")
+        # Once the other follower has the whole span, the first search must succeed.
+        async with Client(dev.committee, Options(follower_urls=list(followers)[1:])) as other:
+            await until_searchable(other, span)
+        pages = [page async for page in client.find_entries(CHOSEN, **span)]
         assert pages[-1].searched_until_ms == times[1]
         excerpts = [excerpt for page in pages for excerpt in page.excerpts]
         given = [entry for excerpt in excerpts for entry in excerpt.entries]
