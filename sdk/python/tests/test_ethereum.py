@@ -89,13 +89,17 @@ async def test_only_a_ledger_only_transaction_is_found_dead_without_the_callers_
         assert isinstance(await client.wait_fate(ledger_only), Dead)
 
 
-async def test_a_wallet_gives_the_ledgers_proof_and_a_merchant_checks_it_with_a_node(chain):
+@pytest.mark.parametrize("is_silent, life_ms", [(True, 20_000), (False, 200_000)])
+async def test_a_wallet_gives_the_ledgers_proof_and_a_merchant_checks_it_with_a_node(
+    chain, is_silent, life_ms
+):
     class Unanswered(Client):
         async def send(self, transaction, *, deadline_s=TIMEOUT_S):
             await (await super().send(transaction))
-            return asyncio.ensure_future(asyncio.sleep(deadline_s, Unknown(transaction, None)))
+            silent_s = deadline_s if is_silent else 0
+            return asyncio.ensure_future(asyncio.sleep(silent_s, Unknown(transaction, None)))
 
-    order = Order(chain.committee.network, KEY.public, "k", int(time.time()) * 1000 + 20_000, b"5")
+    order = Order(chain.committee.network, KEY.public, "k", int(time.time()) * 1000 + life_ms, b"5")
     options = Options(ethereum_url=chain.ethereum_url, deadline_s=TIMEOUT_S)
     async with Unanswered(chain.committee, options) as client:
         paid = await Wallet(client, KEY).pay(order)
