@@ -58,12 +58,21 @@ async fn learn_epoch(header: Option<&Header>, client: &Client) -> Result {
     }
 }
 
-/// For a command that waits: outlasts an outage in which the file's epoch cannot be learnt.
+/// For a command that waits: outlasts an outage in which the file's epoch cannot be learnt, or the
+/// ledger cannot confirm what a retired key has signed (H17).
 pub async fn wait_for_epoch_of(path: &Path, client: &Client) {
     let Ok(inclusion) = read_unwrapped(path).and_then(|bytes| decode_proof(path, bytes)) else {
         return;
     };
     while learn_epoch_of(&inclusion, client).await.is_err_and(|it| it.exit() == Exit::Failed) {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    }
+    let is_outage = |it: larkspur_client::Error| {
+        it.is_transient() && it.code() != Some(larkspur_client::Code::NotFound)
+    };
+    while client.committee().file().ledger.contract().is_none()
+        && client.verify_inclusion(&inclusion).await.is_err_and(is_outage)
+    {
         tokio::time::sleep(Duration::from_secs(1)).await;
     }
 }
