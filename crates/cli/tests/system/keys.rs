@@ -88,7 +88,8 @@ async fn the_ledger_moves_to_ml_dsa_under_load_and_all_who_have_the_first_file_f
     // It is down for both changes.
     stage.hit(Action::Kill, MemberId(3)).await;
     let through_follower =
-        Client::new(first, Options { ledger_url: Some(url), ..Options::default() }).unwrap();
+        Client::new(first, Options { ledger_url: Some(url.clone()), ..Options::default() })
+            .unwrap();
     for (number, scheme) in [(1, "ed25519"), (2, "ml-dsa-65")] {
         let key = new_key(dir, scheme, scheme).await;
         restart_with(&mut stage, scheme).await;
@@ -110,6 +111,16 @@ async fn the_ledger_moves_to_ml_dsa_under_load_and_all_who_have_the_first_file_f
     // Old proofs still verify, and the retired key can add nothing.
     succeed(dir, "epoch fetch --out all.lkcp --committee-out newest.json").await;
     succeed(dir, "verify old/rent.json old/tea.lksp --closing-proofs all.lkcp").await;
+    // The follower has kept the retired key's signature of the round that settled this.
+    succeed(dir, &format!("settle tea.lkpc --ledger {url} --closing-proofs all.lkcp")).await;
+    succeed(dir, "verify tea.lksp --committee newest.json").await;
+    // Only the ledger can confirm the old proof, and a wait outlasts its restart.
+    stage.cluster.kill_ledger().await;
+    let restart = async {
+        fail(dir, "status old/tea.lksp", "unreachable").await;
+        start_ledger(&mut stage).await;
+    };
+    tokio::join!(succeed(dir, "status --wait old/tea.lksp"), restart);
     let held = stage.till.confirm(1).await.remove(0);
     let mut forged = stage.client.wait_honoured(&held).await.unwrap();
     forged.round = forged.round.header.sign(&thief);

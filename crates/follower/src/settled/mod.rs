@@ -16,6 +16,7 @@ mod feeds;
 mod freshness;
 mod gaps;
 mod keeper;
+mod later_round;
 mod proofs;
 mod rebuild;
 mod rounds;

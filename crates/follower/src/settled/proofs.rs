@@ -11,11 +11,12 @@ use larkspur_proof::{
 };
 use larkspur_store::ProvedEntry;
 
-use super::{Settled, unless_pruned};
+use super::{Settled, later_round::LaterTree, unless_pruned};
 
 impl Settled {
     /// The paths of those of the first `heights` that one round adds to the settled log. `None`
-    /// if the first is not settled by its newest round.
+    /// if the first is not settled by its newest round. They lead to the newest round if the ledger has
+    /// retired the key of their own.
     pub(super) async fn paths(&self, heights: &[Height]) -> Result<Option<HeaderPaths>, Refusal> {
         let newest = self.newest_round().filter(|it| it.header.settled_height >= heights[0]);
         let Some(newest) = newest else {
@@ -26,7 +27,21 @@ impl Settled {
         if paths.is_empty() {
             return Err(Code::Pruned.into());
         }
-        Ok(Some(HeaderPaths { round: proving.round.inbox.round.clone(), paths }))
+        let round = proving.round.inbox.round.clone();
+        if round.signature.is_by_retired_key(self.shared.known().newest()) {
+            let extend = async {
+                let (mut tree, mut later) = (LaterTree::new(&self.rounds, &newest.header), vec![]);
+                for (&height, path) in heights.iter().zip(&paths) {
+                    later.push(tree.extend(height, path.clone(), &round.header).await?);
+                }
+                Ok(later)
+            };
+            // If a round in between is lost, the old proof is still of use offline (H5).
+            if let Some(paths) = unless_pruned(extend.await)? {
+                return Ok(Some(HeaderPaths { round: newest, paths }));
+            }
+        }
+        Ok(Some(HeaderPaths { round, paths }))
     }
 
     /// `None` only for what is not final by its newest round.
