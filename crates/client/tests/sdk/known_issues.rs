@@ -127,12 +127,13 @@ async fn retired_keys_fool_no_call_if_the_ledger_answers_within_a_second() {
         let (stage, client, ledger_answers) = among_retired_members(false).await;
         let (forged, began) = (stage.transaction(0), Instant::now());
         stage.chain.certify(std::slice::from_ref(&forged));
-        let is_fooled = async {
-            match call {
+        let fooled_after = async {
+            let is_fooled = match call {
                 "submit" => matches!(client.submit(forged).await, Outcome::Confirmed(_)),
                 "look up" => matches!(client.lookup(Key::Id(*forged.id())).await, Ok(Some(_))),
                 _ => client.follow_headers(Start::Height(Height(1))).next().await.is_ok(),
-            }
+            };
+            is_fooled.then(|| began.elapsed())
         };
         let learns = async {
             tokio::time::sleep(Duration::from_millis(300)).await;
@@ -140,8 +141,11 @@ async fn retired_keys_fool_no_call_if_the_ledger_answers_within_a_second() {
             began.elapsed()
         };
         // The client waits for a second, and retired members answer at once. So they have had every chance.
-        let (is_fooled, learnt_after) = tokio::join!(timeout(2 * HEAD_START, is_fooled), learns);
-        // Only a starved machine, on which the answer really took that long, is an excuse.
-        assert!(is_fooled != Ok(true) || learnt_after >= HEAD_START, "{call}: {learnt_after:?}");
+        let (fooled, learnt_after) = tokio::join!(timeout(2 * HEAD_START, fooled_after), learns);
+        // Only a starved machine is an excuse: the client waited in full, and still had no answer.
+        if let Ok(Some(fooled_after)) = fooled {
+            let is_excused = fooled_after >= HEAD_START && learnt_after >= HEAD_START;
+            assert!(is_excused, "{call}: fooled after {fooled_after:?}, learnt {learnt_after:?}");
+        }
     }
 }
