@@ -20,6 +20,8 @@ impl Client {
         };
         self.network.refresh_if_due(Freshness::Second).await;
         let position = self.verify_as_dated(inclusion).await?;
+        // After rival closing proofs, it cannot tell which key is the present one.
+        self.network.check_running()?;
         if signature.is_by_retired_key(&self.network.certificates.newest()) {
             self.confirm(inclusion).await?;
         }
@@ -40,8 +42,11 @@ impl Client {
             let why = "a retired key has signed the proof, and the ledger has not confirmed it";
             return Err(Refusal::new(Code::NotFound, why).into());
         };
+        // An id has only one forced slot, so only a place that the committee gave it can be earlier.
+        let is_sequenced = matches!(&found, Inclusion::Settled(it) if it.entry >= it.header.forced);
         let agrees = found.id() == old.id()
-            && found.position() <= old.position()
+            && (found.position() == old.position()
+                || is_sequenced && found.position() < old.position())
             && old.header().is_none_or(|header| found.header() == Some(header));
         if agrees { Ok(()) } else { Err(RetiredKey.into()) }
     }

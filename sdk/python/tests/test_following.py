@@ -309,6 +309,19 @@ async def test_a_false_ledgers_answer_does_not_keep_a_client_from_the_true_one(
     assert fooled.rivals, "the true ledger was not asked again"
 
 
+async def test_a_client_that_has_seen_rival_closings_checks_none_of_the_ledgers_proofs() -> None:
+    true, false = (story([f"http://127.0.0.1:{port}"] * 4) for port in (1, 2))
+    stopped = Committees(true.pinned, false.closings[0])
+    with pytest.raises(Invalid, match="rival_closing"):
+        stopped.learn(true.closings[0])
+    unsigned = b"LKFP\2" + bytes(325)
+    async with Client(stopped) as till:
+        with pytest.raises(SafetyViolation):
+            await till.verify(unsigned)
+        with pytest.raises(SafetyViolation):
+            await till.verify_payment(unsigned, sender=None, payload=b"")
+
+
 async def test_a_ledger_that_has_moved_is_found_through_the_members() -> None:
     server = grpc.aio.server()
     url = f"http://127.0.0.1:{server.add_insecure_port('127.0.0.1:0')}"

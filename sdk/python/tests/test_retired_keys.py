@@ -14,6 +14,8 @@ from nacl.signing import SigningKey
 
 from larkspur import Client, Committee, Invalid, Refusal, SenderKey, Transaction
 from larkspur._catch_up import CatchUp
+from larkspur._rpc import Server
+from larkspur.v1.epochs_pb2 import ClosingsResponse
 from larkspur.v1.ledger_pb2 import LedgerStatus
 
 KEY = SenderKey.generate()
@@ -25,6 +27,14 @@ def forged_round(leaked: SigningKey, first: Committee, closed_ms: int, forced: b
     header = first.network + struct.pack(">QQ32xI", 1, closed_ms, 1)
     header += hashlib.sha256(b"\0" + forced).digest() + bytes(124)
     return header + leaked.sign(ROUND_TAG + hashlib.sha256(ROUND_TAG + header).digest()).signature
+
+
+def forged_slot(leaked: SigningKey, first: Committee, number: int, forced: bytes) -> bytes:
+    """A forced proof of the second slot of that round."""
+    root = hashlib.sha256(b"\1" + bytes(32) + hashlib.sha256(b"\0" + forced).digest()).digest()
+    header = first.network + struct.pack(">QQ32xI", number, 1, 2) + root + bytes(124)
+    signed = leaked.sign(ROUND_TAG + hashlib.sha256(ROUND_TAG + header).digest())
+    return b"LKFP\2" + header + signed.signature + forced + struct.pack(">IB32x", 1, 1)
 
 
 async def sell(till: Client, proof: bytes, paid: Transaction) -> None:
@@ -53,6 +63,8 @@ async def test_an_online_check_takes_from_a_retired_key_only_what_the_ledger_con
         held = (await payer.submit(KEY.sign(first, b"before"))).preconfirmation
         true = (await payer.wait_settled(held)).encoded
         await sell(running, true, held.transaction)
+        await payer.force(forced := KEY.sign(first, b"forced", ledger_only=True))
+        in_slot = await payer.wait_settled(forced.id)
         arguments = ROOT / "sdk/replace-ledger-key.sh", dir, str(own_dev.ledger_pid)
         operator = await asyncio.create_subprocess_exec(*arguments, stdin=PIPE, stdout=PIPE)
         stack.push_async_callback(operator.wait)
@@ -73,6 +85,21 @@ async def test_an_online_check_takes_from_a_retired_key_only_what_the_ledger_con
         with pytest.raises((Invalid, Refusal), match=r"retired_key|not_found"):
             await till().verify(backdated)
         await sell(till(), true, held.transaction)
+
+        await sell(till(), in_slot.encoded, forced)
+        moved = forged_slot(leaked, first, in_slot.position.round, forced.id)
+        assert running.verifier.forced_proof(moved).id == forced.id
+        with pytest.raises(Invalid, match="retired_key"):
+            await sell(till(), moved, forced)
+        # For one that the committee has sequenced, a later slot is a true bound.
+        bound = forged_slot(leaked, first, in_slot.position.round, held.id)
+        await sell(till(), bound, held.transaction)
+
+        # Whoever answers at the ledger's URL has no closing proof, so only the members show it.
+        behind = patch.object(Server, "call_once", AsyncMock(return_value=ClosingsResponse()))
+        unprobed = patch.object(CatchUp, "learn_from", AsyncMock())
+        with behind, unprobed, pytest.raises(Invalid, match="retired_key"):
+            await sell(till(), late, unpaid)
 
         # This one is told of no change before its paths come.
         later = (await payer.submit(KEY.sign(first, b"after"))).preconfirmation

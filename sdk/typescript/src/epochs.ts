@@ -24,7 +24,7 @@ const ASK_AGAIN_AFTER_MS = 10_000;
 const LONGEST_BACKOFF_MS = 160_000;
 /** How long a merchant's check goes without the ledger's answer before it asks again. */
 const UNANSWERED_FOR_MS = 60_000;
-/** For one of the ledger's proofs it is this many times the wait, so a silent ledger delays few checks. */
+/** For one of the ledger's proofs it is this many times the wait, so silent servers delay few checks. */
 const PAUSE_PER_WAIT = 20;
 /** How long the ledger's answer is good for one of its proofs. */
 const BRIEFLY_MS = 1_000;
@@ -57,7 +57,9 @@ export class Epochs {
    */
   #headStart: Promise<void> | undefined;
   #refreshing: Promise<void> | undefined;
-  readonly #refreshDueMs = { hour: 0, second: 0 };
+  readonly #refreshDueMs = { hour: 0, second: 0, members: 0 };
+  /** As in a `Schedule`, for the refresh. Only asking from there shows a rival of a later proof. */
+  readonly #agreed = new Map<string, bigint>();
 
   constructor(
     readonly committees: Committees,
@@ -137,30 +139,52 @@ export class Epochs {
     }
   }
 
-  /** Asks the ledger, or else the members, unless that has just been done. It never rejects. */
-  async refreshIfDue(memberUrls: readonly string[], freshness: Freshness): Promise<void> {
+  /** Asks the ledger and the members, unless that has just been done. It never rejects. */
+  async refreshIfDue(memberUrls: () => readonly string[], freshness: Freshness): Promise<void> {
     if (Date.now() < this.#refreshDueMs[freshness]) return;
     this.#refreshing ??= this.#refresh(memberUrls).finally(() => (this.#refreshing = undefined));
     return this.#refreshing;
   }
 
-  async #refresh(memberUrls: readonly string[]): Promise<void> {
-    const [beganMs, dueMs] = [Date.now(), this.#refreshDueMs];
+  async #refresh(memberUrls: () => readonly string[]): Promise<void> {
+    const [beganMs, dueMs, pinned] = [Date.now(), this.#refreshDueMs, this.committees.pinned.epoch];
     const isHourly = beganMs >= dueMs.hour;
-    // Only asking from the pinned epoch shows a rival of a closing proof that is held.
-    const { epoch } = isHourly ? this.committees.pinned : this.committees.newest;
-    const anyAnswers = async (urls: readonly string[]) => {
-      const calls = urls.map((url) => this.#ask(url, epoch));
-      return (await Promise.allSettled(calls)).some(({ status }) => status === "fulfilled");
-    };
-    const isAnswered = await anyAnswers(this.#ledgerUrls());
-    if (!isAnswered) await anyAnswers(memberUrls);
+    const after = isHourly ? pinned : this.committees.newest.epoch;
+    const calls = this.#ledgerUrls().map(async (url) => {
+      const agreed = isHourly ? pinned : (this.#agreed.get(url) ?? pinned);
+      this.#agreed.set(url, await this.#ask(url, agreed));
+    });
+    const answers = await Promise.allSettled(calls);
+    const isAnswered = answers.some(({ status }) => status === "fulfilled");
+    // Whoever answers for the ledger may be behind, or may be the holder of a retired key.
+    const askedMs = Date.now();
+    if (!isAnswered || askedMs >= dueMs.members) {
+      const hasQuorum = await this.#askMembers(memberUrls, after, isAnswered);
+      dueMs.members = hasQuorum ? 0 : Date.now() + pauseAfter(askedMs);
+    }
     const nowMs = Date.now();
-    const pauseMs = isAnswered
-      ? 0
-      : Math.min((nowMs - beganMs) * PAUSE_PER_WAIT, UNANSWERED_FOR_MS);
-    dueMs.second = nowMs + Math.max(pauseMs, BRIEFLY_MS);
+    dueMs.second = nowMs + (isAnswered ? BRIEFLY_MS : pauseAfter(beganMs));
     if (isHourly) dueMs.hour = nowMs + (isAnswered ? ASK_LEDGER_EVERY_MS : UNANSWERED_FOR_MS);
+  }
+
+  /** Whether a quorum of the newest committee has answered. If that `isEnough`, it waits for no more. */
+  async #askMembers(
+    memberUrls: () => readonly string[],
+    after: bigint,
+    isEnough: boolean,
+  ): Promise<boolean> {
+    const { epoch, quorum } = this.committees.newest;
+    let answered = 0;
+    await new Promise<unknown>((end) => {
+      const ask = async (url: string) => {
+        await this.#ask(url, after);
+        if (++answered >= quorum && isEnough) end(undefined);
+      };
+      void Promise.allSettled(memberUrls().map(ask)).then(end);
+    });
+    // Members that have only now become known may know of their own successors.
+    const newest = this.committees.newest.epoch;
+    return newest === epoch ? answered >= quorum : this.#askMembers(memberUrls, newest, isEnough);
   }
 
   /** Starts to ask the ledger: now, and then hourly for as long as the client lives. */
@@ -242,6 +266,11 @@ export class Epochs {
       }
     }
   }
+}
+
+/** For a wait that began then, and has ended in failure. */
+function pauseAfter(beganMs: number): number {
+  return Math.min(Math.max((Date.now() - beganMs) * PAUSE_PER_WAIT, BRIEFLY_MS), UNANSWERED_FOR_MS);
 }
 
 async function verifyOrLearn<T>(

@@ -233,7 +233,10 @@ export class Ledger {
   async #prepareFor(round: bigint, options: CallOptions): Promise<string | undefined> {
     const node = this.#node;
     if (node) return this.#insist(options, (signal) => node.digest(round, signal));
-    if (!this.committee.ledger.contract) await this.#refreshIfDue("second", options);
+    if (this.committee.ledger.contract) return undefined;
+    await this.#refreshIfDue("second", options);
+    // After rival closing proofs, it cannot tell which key is the present one.
+    this.#epochs.throwIfStopped();
     return undefined;
   }
 
@@ -244,7 +247,7 @@ export class Ledger {
   ): Promise<void> {
     const scope = new Scope(signal);
     const isDone = await Promise.race([
-      this.#epochs.refreshIfDue(this.#memberUrls(), freshness).then(() => true),
+      this.#epochs.refreshIfDue(this.#memberUrls, freshness).then(() => true),
       sleep(Math.min(timeoutMs, MAX_TIMER_MS), scope.signal),
     ]).finally(scope.close);
     signal?.throwIfAborted();

@@ -62,11 +62,19 @@ export async function confirmIfRetired(
       "A retired key has signed it, and the ledger has not confirmed it.",
     );
   }
+  // An id has only one forced slot, so only a place that the committee gave it can be earlier.
+  const order = found.position.compare(old.position);
   const agrees =
     found.id === old.id &&
-    found.position.compare(old.position) <= 0 &&
+    (order === 0 || (order < 0 && isSequenced(found.bytes))) &&
     (!header || header === settledHeaderIn(found.bytes));
   ensure(agrees, "retired_key", "a retired key has signed it, and the ledger contradicts it");
+}
+
+function isSequenced(file: Uint8Array): boolean {
+  if (magicOf(file) !== "LKSP") return false;
+  const { header, inclusion } = decodeSettlementProof(file);
+  return inclusion.slot >= header.forced;
 }
 
 function settledHeaderIn(file: Uint8Array): string | undefined {

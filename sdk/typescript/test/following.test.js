@@ -186,6 +186,14 @@ test("the ledger's closing proof stops a client whose rival names another ledger
   await assert.rejects(client.refreshCommittees(), names);
 });
 
+test("a client that has seen rival closing proofs checks none of the ledger's proofs", async (t) => {
+  const { pinned, urls } = await network(t, { ledger: 2, members: "old" });
+  const till = new Ledger(new Committees(pinned, story(urls[1], () => urls[1]).closings[0]));
+  const unsigned = Buffer.concat([Buffer.from("LKFP\x02"), Buffer.alloc(325)]);
+  await assert.rejects(till.verify(unsigned), ForkError);
+  await assert.rejects(till.verifyPayment(unsigned, { sender: null, payload: "" }), ForkError);
+});
+
 test("a false ledger's answer does not keep a client from the true one", async (t) => {
   t.mock.timers.enable({ apis: ["setInterval", "Date"], now: Date.now() });
   const { urls, calls } = await serve(

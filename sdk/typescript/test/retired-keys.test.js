@@ -28,6 +28,15 @@ function forgedRound(leaked, { network }, closedMs, id) {
   return bytes(header, ed25519.sign(tagged(sha256(tagged(header))), leaked));
 }
 
+/** A forced proof of the second slot of that round. */
+function forgedSlot(leaked, { network }, number, id) {
+  const front = bytes(network, u64(number), u64(1), Buffer.alloc(32), "00000002");
+  const root = sha256(bytes("01", Buffer.alloc(32), sha256(bytes("00", id))));
+  const header = bytes(front, root, Buffer.alloc(124));
+  const signature = ed25519.sign(tagged(sha256(tagged(header))), leaked);
+  return bytes(Buffer.from("LKFP\x02"), header, signature, id, "0000000101", Buffer.alloc(32));
+}
+
 const sell = (till, proof, { payload, bytes: transaction }) =>
   till.verifyPayment(proof, { sender: null, payload, transaction });
 
@@ -54,6 +63,9 @@ test("a client that outlives the retirement of the ledger's key", async (t) => {
   const [running, anchoring] = [till(), till()];
   await sell(running, held.bytes, held.transaction);
   await anchoring.reanchor([old.bytes]);
+  const forced = sender.sign(committee, "forced", { ledgerOnly: true });
+  await till().force(forced);
+  const inSlot = await till().waitSettled(forced.id);
 
   const operator = spawn(script, [dir, network.ledgerPid], { stdio: ["pipe", "pipe", "inherit"] });
   const exited = once(operator, "exit");
@@ -76,6 +88,25 @@ test("a client that outlives the retirement of the ledger's key", async (t) => {
     await assert.rejects(till().verify(forged(1)), { code: /retired_key|not_found/ });
     await sell(till(), old.bytes, held.transaction);
   });
+
+  await t.test("takes no other slot from it for a forced payment", async () => {
+    await sell(till(), inSlot.bytes, forced);
+    const moved = forgedSlot(leaked, committee, inSlot.position.round, forced.id);
+    assert.equal(sdk.verifyForcedProof(running.committees, moved).id, forced.id);
+    await assert.rejects(sell(till(), moved, forced), { code: "retired_key" });
+    // For one that the committee has sequenced, a later slot is a true bound.
+    const bound = forgedSlot(leaked, committee, inSlot.position.round, held.id);
+    await sell(till(), bound, held.transaction);
+  });
+
+  await t.test(
+    "learns of the retirement from the members if the ledger's URL hides it",
+    async (t) => {
+      const [url] = (await serve(t, answers({ closing_proofs: "" }))).urls;
+      const misled = new sdk.Ledger(committee, url);
+      await assert.rejects(sell(misled, forged(Date.now()), unpaid), { code: "retired_key" });
+    },
+  );
 
   await t.test("re-anchors proofs of the new epoch", async () => {
     const proofs = await anchoring.reanchor([old.bytes, later.bytes, proof.bytes]);

@@ -31,7 +31,7 @@ _ASK_LEDGER_AGAIN_AFTER_S = 10.0
 _LONGEST_BACKOFF_S = 160.0
 # How long a merchant's check goes without the ledger's answer before it asks again.
 _UNANSWERED_FOR_S = 60.0
-# For one of the ledger's proofs it is this many times the wait, so a silent ledger delays few.
+# For one of the ledger's proofs it is this many times the wait, so silent servers delay few.
 _PAUSE_PER_WAIT = 20
 # How long the ledger's answer is good for one of its proofs.
 _BRIEFLY_S = 1.0
@@ -56,6 +56,10 @@ class CatchUp:
         self._search_due = 0.0
         self._refreshing: asyncio.Task[None] | None = None
         self._refresh_due: dict[Freshness, float] = {"hour": 0.0, "second": 0.0}
+        self._members_due = 0.0
+        # Up to this epoch, each of the ledger's addresses has shown the closing proofs that we
+        # hold. Only asking from there shows a rival of a later one.
+        self._agreed: dict[str, int] = {}
         self._watcher = asyncio.create_task(self._watch_ledger())
 
     async def close(self) -> None:
@@ -108,8 +112,10 @@ class CatchUp:
                 await asyncio.gather(*map(self.learn_from, members))
                 self._search_due = time.monotonic() + _ASK_LEDGER_AGAIN_AFTER_S
 
-    async def refresh_if_due(self, members: list[Server], freshness: Freshness) -> None:
-        """Asks the ledger, or else the members, unless that has just been done."""
+    async def refresh_if_due(
+        self, members: Callable[[], list[Server]], freshness: Freshness
+    ) -> None:
+        """Asks the ledger and the members, unless that has just been done."""
         if time.monotonic() < self._refresh_due[freshness]:
             return
         if not self._refreshing or self._refreshing.done():
@@ -117,18 +123,50 @@ class CatchUp:
         # It outlasts a caller that gives up, or else each later one would begin again.
         await asyncio.shield(self._refreshing)
 
-    async def _refresh(self, members: list[Server]) -> None:
-        began, due = time.monotonic(), self._refresh_due
+    async def _refresh(self, members: Callable[[], list[Server]]) -> None:
+        began, due, pinned = time.monotonic(), self._refresh_due, self._committees.pinned.epoch
         is_hourly = began >= due["hour"]
-        after = None if is_hourly else self._committees.newest.epoch
-        ledgers = (self._answers(it.call_once, after) for it in self._ledgers())
-        if not (is_answered := any(await asyncio.gather(*ledgers))):
-            await asyncio.gather(*(self._answers(it.call, after) for it in members))
+        after = pinned if is_hourly else self._committees.newest.epoch
+
+        async def answers(ledger: Server) -> bool:
+            agreed = pinned if is_hourly else self._agreed.get(ledger.url, pinned)
+            with suppress(Refusal):
+                self._agreed[ledger.url] = await self._ask(ledger.call_once, agreed)
+                return True
+            return False
+
+        is_answered = any(await asyncio.gather(*map(answers, self._ledgers())))
+        # Whoever answers for the ledger may be behind, or may be the holder of a retired key.
+        if (asked := time.monotonic()) >= self._members_due or not is_answered:
+            has_quorum = await self._ask_members(members, after, is_enough=is_answered)
+            self._members_due = 0.0 if has_quorum else time.monotonic() + _pause_after(asked)
         now = time.monotonic()
-        pause_s = 0.0 if is_answered else min((now - began) * _PAUSE_PER_WAIT, _UNANSWERED_FOR_S)
-        due["second"] = now + max(pause_s, _BRIEFLY_S)
+        due["second"] = now + (_BRIEFLY_S if is_answered else _pause_after(began))
         if is_hourly:
             due["hour"] = now + (_ASK_LEDGER_EVERY_S if is_answered else _UNANSWERED_FOR_S)
+
+    async def _ask_members(
+        self, members: Callable[[], list[Server]], after: int, *, is_enough: bool
+    ) -> bool:
+        """Whether a quorum of the newest committee has answered.
+
+        If that `is_enough`, it waits for no more.
+        """
+        while True:
+            committee, answered = self._committees.newest, 0
+            calls = [asyncio.create_task(self._answers(it.call, after)) for it in members()]
+            try:
+                for call in asyncio.as_completed(calls):
+                    answered += await call
+                    if is_enough and answered >= committee.quorum:
+                        break
+            finally:
+                for task in calls:
+                    task.cancel()
+                await asyncio.gather(*calls, return_exceptions=True)
+            # Members that have only now become known may know of their own successors.
+            if (after := self._committees.newest.epoch) == committee.epoch:
+                return answered >= committee.quorum
 
     async def _answers(
         self, call: Callable[..., Awaitable[ClosingsResponse]], after: int | None = None
@@ -213,6 +251,11 @@ class CatchUp:
                     require(proof.header.epoch == after, "mismatch", "it is of another epoch")
                     self._committees.learn(proof.encoded)
                     after += 1
+
+
+def _pause_after(began: float) -> float:
+    """For a wait that `began` then, and has ended in failure."""
+    return min(max((time.monotonic() - began) * _PAUSE_PER_WAIT, _BRIEFLY_S), _UNANSWERED_FOR_S)
 
 
 async def _verified(

@@ -130,7 +130,9 @@ class LedgerCalls:
 
     async def _learn_ledger_keys(self) -> None:
         if not self.committee.contract:
-            await self._catch_up.refresh_if_due(self._members.seated(), "second")
+            await self._catch_up.refresh_if_due(self._members.seated, "second")
+            # After rival closing proofs, it cannot tell which key is the present one.
+            self._catch_up.check_running()
 
     async def _verifier_of(self, data: bytes) -> Callable[[bytes], SettlementProof | ForcedProof]:
         expect(data, bytes | bytearray, "the proof", "bytes")

@@ -50,7 +50,10 @@ async def confirm_if_retired(
     if found is None or isinstance(found, Preconfirmation):
         why = "a retired key has signed the proof, and the ledger has not confirmed it"
         raise Refusal("not_found", why)
-    agrees = found.id == old.id and found.position <= old.position
+    # An id has only one forced slot, so only a place that the committee gave it can be earlier.
+    is_sequenced = isinstance(found, SettlementProof) and found.slot.entry >= found.header.forced
+    fits = found.position <= old.position if is_sequenced else found.position == old.position
+    agrees = found.id == old.id and fits
     if isinstance(old, SettlementProof):
         agrees = agrees and isinstance(found, SettlementProof) and found.header == old.header
     require(agrees, "retired_key", "a retired key has signed it, and the ledger contradicts it")

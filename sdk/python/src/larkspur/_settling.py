@@ -49,7 +49,7 @@ class Settling(LedgerCalls):
         if claimed := claimed_round(proof):
             await self._learn_ledger_keys()
         else:
-            await self._catch_up.refresh_if_due(self._members.seated(), "hour")
+            await self._catch_up.refresh_if_due(self._members.seated, "hour")
         verify = partial(
             self.verifier.payment,
             sender=sender,

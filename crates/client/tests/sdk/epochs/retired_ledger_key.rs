@@ -1,14 +1,18 @@
 //! A merchant with the first committee file checks proofs online, after the ledger's first key has leaked and
 //! has been retired.
 
+use std::time::{Duration, Instant};
+
 use larkspur_api::v1::ledger_server::LedgerServer;
 use larkspur_client::{
-    Client, Code, Contradiction, Error, ExpectedPayment, Inclusion, Key, Options, Start,
+    Certificates, Client, Code, Contradiction, Error, ExpectedPayment, Inclusion, Key, Options,
+    Start,
 };
 use larkspur_proof::{
-    Digest, Error::RetiredKey, ForcedProof, Height, Inbox, Round, SettlementProof, Transaction,
-    codec::Codec, merkle::Path,
+    Committees, Digest, Error::RetiredKey, ForcedProof, Height, Inbox, Round, SettlementProof,
+    Transaction, codec::Codec, merkle::Path,
 };
+use tokio::net::TcpListener;
 use tonic::service::Routes;
 
 use super::{Network, listen, serve};
@@ -84,7 +88,7 @@ async fn a_proof_that_is_dated_after_the_retirement_fools_neither_a_new_till_nor
     let inclusion = Inclusion::SettledAhead(forged.0.clone());
     assert_eq!(network.till(1).await.verify_inclusion(&inclusion).await, Err(RetiredKey.into()));
     // The ledger's last answer is good for a second.
-    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    tokio::time::sleep(Duration::from_secs(1)).await;
     assert_eq!(sell(&running, &forged).await, Err(RetiredKey.into()));
 }
 
@@ -146,9 +150,69 @@ async fn only_the_present_key_can_end_a_feed_of_the_settled_log() {
     assert_eq!(ledger.round().verify(client.committees().newest()), Ok(()));
 
     let mut feed = client.follow_settled(Start::Height(Height(1)));
-    let early = tokio::time::timeout(std::time::Duration::from_secs(1), feed.next()).await;
+    let early = tokio::time::timeout(Duration::from_secs(1), feed.next()).await;
     assert!(early.is_err(), "{early:?}");
     ledger.key.set(first.ledger_key(1)).unwrap();
     let Err(Error::Contradiction(found)) = eventually(feed.next()).await else { panic!("none") };
     assert!(matches!(*found, Contradiction::SettledElsewhere { .. }), "{found}");
+}
+
+#[tokio::test]
+async fn the_members_show_a_retirement_that_the_ledgers_url_does_not() {
+    let mut network = Network::with_payments().await;
+    let (forged, running) = (network.forced(Chain::START_MS + 60_000, &[9]), network.till(0).await);
+    sell(&running, &forged).await.unwrap();
+    let (first, members) = (network.epochs[0].fixture.clone(), network.members_know.clone());
+    network.hand_over_with(4, &[&members], |file| first.name_ledger_key(file, 1)).await;
+    assert_eq!(sell(&network.till(0).await, &forged).await, Err(RetiredKey.into()));
+    // The last answers are good for a second.
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    assert_eq!(sell(&running, &forged).await, Err(RetiredKey.into()));
+}
+
+#[tokio::test]
+async fn a_silent_member_delays_no_check_and_a_silent_committee_only_the_first() {
+    /// How long a client waits for closing proofs.
+    const TIMEOUT: Duration = Duration::from_secs(3);
+    let network = Network::with_payments().await;
+    let silent = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (url, paid) = (format!("http://{}", silent.local_addr().unwrap()), network.forced(1, &[9]));
+    for count in [1, 4] {
+        let members = network.epochs[0].fixture.committee.ids().take(count);
+        let member_urls = members.map(|id| (id, url.clone())).collect();
+        let till = network.client(Options { member_urls, ..Options::default() });
+        if count == 4 {
+            sell(&till, &paid).await.unwrap();
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        }
+        let began = Instant::now();
+        sell(&till, &paid).await.unwrap();
+        assert!(began.elapsed() < TIMEOUT, "it waited for {count} silent members");
+    }
+}
+
+#[tokio::test]
+async fn a_till_that_has_learnt_a_false_closing_proof_stops_when_the_ledger_has_the_true_one() {
+    let mut network = Network::with_payments().await;
+    let mut fooled = Committees::from(network.epochs[0].fixture.committee.clone());
+    fooled.learn(&network.rival()).unwrap();
+    let certificates = Some(Certificates::new(fooled));
+    let till = network.client(Options { certificates, ..Options::default() });
+    let forged = network.forced(Chain::START_MS + 60_000, &[9]);
+    sell(&till, &forged).await.unwrap();
+    network.retire_the_first_key().await;
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    let Err(Error::Contradiction(found)) = sell(&till, &forged).await else { panic!("it goes on") };
+    assert!(matches!(*found, Contradiction::RivalClosings { .. }), "{found}");
+}
+
+#[tokio::test]
+async fn a_retired_key_cannot_give_a_forced_payment_another_slot() {
+    let mut network = Network::new(Behaviour::Honest).await;
+    let (log, forced) = (network.epochs[0].fixture.log(), vec![network.transaction(0)]);
+    network.chain.absorb(&log.round(Round(1), 1, Digest::ZERO, forced));
+    network.retire_the_first_key().await;
+    let till = network.till(1).await;
+    assert_eq!(sell(&till, &network.forced(1, &[0])).await, Ok(()));
+    assert_eq!(sell(&till, &network.forced(1, &[7, 8, 0])).await, Err(RetiredKey.into()));
 }
