@@ -135,13 +135,26 @@ impl Writer {
         holders(self.state.committee().epoch(), alike)
     }
 
+    /// The drafts beyond the directories that members of the committee hold.
+    pub(super) fn members_drafts(&self) -> impl Iterator<Item = (MemberId, &Draft)> {
+        let epoch = self.state.committee().epoch();
+        self.drafts.beyond(self.state.next_slot()).filter_map(move |(holder, draft)| {
+            holder.filter(|it| it.0 == epoch).map(|it| (it.1, draft))
+        })
+    }
+
     /// Forgets the drafts of a start that does not continue the directories.
     pub(super) fn reject_drafts(&mut self, started_ns: u64) {
         self.drafts.0.retain(|_, draft| draft.started_ns != started_ns);
     }
 
+    /// Whether nothing has come for as long as a lull takes, however few members have called.
+    pub(super) fn is_quiet(&self) -> bool {
+        self.progressed_at.elapsed() >= LULL
+    }
+
     pub(super) fn is_in_lull(&self) -> bool {
-        self.turnout.is_some() && self.progressed_at.elapsed() >= LULL
+        self.turnout.is_some() && self.is_quiet()
     }
 
     /// Whether a draft keeps the catch-up from ending. What was released in time was synced by a quorum,

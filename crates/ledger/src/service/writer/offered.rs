@@ -2,7 +2,8 @@
 //!
 //! Slots are signed before they are released, so the ledger may have signed rival ones in a run that was
 //! lost. Their signature therefore proves too little. They are held in memory, and written only once
-//! their chain reaches something that identifies the history: a round, a receipt or a draft.
+//! their chain reaches something that identifies the history: a round, a receipt, a draft, or the word
+//! of enough members.
 
 use std::{collections::BTreeMap, time::Instant};
 
@@ -40,6 +41,8 @@ pub(super) struct Offered {
     slots: BTreeMap<Link, Slot>,
     /// The epoch of the vouchers.
     epoch: u64,
+    /// The furthest [`Voucher::released`] of each.
+    released: BTreeMap<MemberId, Position>,
     /// The size of what has been added since that last counted as progress.
     new_bytes: usize,
 }
@@ -84,6 +87,26 @@ impl Offered {
         from_there.take_while(move |(link, _)| link.0 == end).map(|(&link, slot)| (link, slot))
     }
 
+    /// For each slot, the members whose drafts lead through it.
+    fn draft_holders(&self, drafts: &[(MemberId, &Draft)]) -> BTreeMap<Link, MemberSet> {
+        let mut holders = BTreeMap::<Link, MemberSet>::new();
+        for &(member, draft) in drafts {
+            holders.entry((draft.end, draft.digest)).or_default().insert(member);
+        }
+        for (link, slot) in self.slots.iter().rev() {
+            let Some(&members) = holders.get(link) else { continue };
+            let before = (Position { offset: link.0.offset - 1, ..link.0 }, slot.before);
+            let earlier = holders.entry(before).or_default();
+            *earlier = earlier.union(members);
+        }
+        holders
+    }
+
+    /// The members that have shown a round or a receipt up to a position like this.
+    fn members_at(&self, matches: impl Fn(Position) -> bool) -> MemberSet {
+        self.released.iter().filter(|(_, it)| matches(**it)).map(|(&member, _)| member).collect()
+    }
+
     /// Follows the chain back from `link` to the directories' `own` end.
     fn trace(&self, mut link: Link, own: Link) -> Trace {
         let mut transactions = Vec::new();
@@ -105,9 +128,15 @@ impl Writer {
         offered.slots = offered.slots.split_off(&(next.plus(1), Digest::ZERO));
         if std::mem::replace(&mut offered.epoch, epoch) != epoch {
             offered.slots.values_mut().for_each(|it| it.vouchers = MemberSet::default());
+            offered.released.clear();
+        }
+        let voucher = voucher.filter(|it| it.epoch == epoch);
+        if let Some(Voucher { member, released, .. }) = voucher {
+            let furthest = offered.released.entry(member).or_default();
+            *furthest = released.max(*furthest);
         }
         for run in runs.iter().filter(|it| it.first.round == next.round) {
-            offered.add(run, next, voucher.filter(|it| it.epoch == epoch));
+            offered.add(run, next, voucher);
         }
         // An honest member offers this much in each call but its last. A trickle must not put off the lull.
         if offered.new_bytes >= Excerpt::SLOT_BYTES / 2 {
@@ -124,11 +153,12 @@ impl Writer {
                 let released = self.slots_up_to_receipt()?;
                 let closed = || self.slots_of_round(&drafted?.0.header);
                 match released.or_else(|| closed().filter(|it| self.may_follow_draft(it))) {
-                    None => return Ok(self.restore_drafted_slots()),
+                    None if self.restore_drafted_slots() => return Ok(true),
                     proven => proven,
                 }
             }
         };
+        let proven = proven.or_else(|| self.slots_that_members_hold());
         proven.iter().flatten().for_each(|transaction| self.restore_slot(transaction));
         Ok(proven.is_some())
     }
@@ -192,6 +222,47 @@ impl Writer {
             None => {}
         }
         judged.is_some()
+    }
+
+    /// The next slots that members stand behind, if nothing leads to the end of the catch-up. The operator may
+    /// then disown that end (G22c), and with it all that is not written.
+    fn slots_that_members_hold(&self) -> Option<Vec<Transaction>> {
+        let (catch_up, next) = (self.catch_up.as_ref()?, self.state.next_slot());
+        let offered = self.offered().filter(|_| self.is_quiet())?;
+        // A round's last slot is taken only if its header agrees.
+        let closed = self.next_round().map(|(round, _)| round.header.forced);
+        let is_due = |slot: Position| {
+            slot < catch_up.end() && closed.is_none_or(|forced| slot.offset + 1 < forced)
+        };
+        // A member may have its round from a peer, and its slots from a lost run. So the others go first.
+        let is_in_lull = self.is_in_lull();
+        let early = offered.members_at(|it| !is_in_lull && it.round > next.round);
+        let drafts = Vec::from_iter(self.members_drafts().filter(|_| is_in_lull));
+        let (holders, receipts) = (offered.draft_holders(&drafts), catch_up.known_slots());
+        let is_held = |link: Link, slot: &Slot| {
+            let drafted = holders.get(&link).copied().unwrap_or_default();
+            let backers = slot.vouchers.union(drafted);
+            let longer = drafts.iter().filter(|it| it.1.end >= link.0).map(|it| it.0).collect();
+            let behind = offered.members_at(|it| it < link.0).difference(longer);
+            // An honest member's draft may be of a lost run, but a quorum would then hold one of its rival.
+            let is_unopposed = backers.union(behind).len() >= self.state.committee().quorum();
+            self.has_honest_member(slot.vouchers.difference(early))
+                || (is_in_lull && self.has_honest_member(backers) && is_unopposed)
+        };
+        let (mut own, mut held) = ((next, self.slots.digest_before(next)?), Vec::new());
+        let keeps_receipts = |at: Position, slot: &Slot| {
+            receipts.iter().all(|(position, id)| *position != at || id == slot.transaction.id())
+        };
+        while is_due(own.0) {
+            let mut rivals = offered.ending_at(own.0.plus(1)).filter(|&(link, slot)| {
+                slot.before == own.1 && keeps_receipts(own.0, slot) && is_held(link, slot)
+            });
+            let (Some((link, slot)), None) = (rivals.next(), rivals.next()) else { break };
+            held.push(slot.transaction.clone());
+            drop(rivals);
+            own = link;
+        }
+        (!held.is_empty()).then_some(held)
     }
 
     /// If rival chains lead to the last receipt, a draft decides between them only with an honest member behind
