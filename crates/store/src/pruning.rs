@@ -48,11 +48,6 @@ impl Reader {
         last.map(|last| first..=last)
     }
 
-    /// Whether it has ever pruned a batch. That is known by the time that anything is due. Does not block.
-    pub fn has_pruned(&self) -> bool {
-        self.0.catalog().has_pruned
-    }
-
     /// Deletes the released files that `proof` covers, if no older file stays. It counts only for the
     /// next pass of the maintenance, which does that in the background. Does not block.
     pub fn prune(&self, Proof(heights): &Proof) {
