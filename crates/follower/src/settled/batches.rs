@@ -9,6 +9,7 @@ use larkspur_proof::{Batch, CertifiedHeader, Digest, Header, Height, Position, R
 
 use super::{
     Settled,
+    gaps::is_lost,
     search::{Found, first_around_gaps},
     unless_pruned,
 };
@@ -98,7 +99,8 @@ impl Settled {
         let claims =
             |height| async move { Ok(span(self.claimed_span(Height(height)).await?).end > sought) };
         let last = self.shared.log.oldest_height().min(newest.settled_height);
-        let Found { first, gap } = first_around_gaps(1..last.0.max(1), Chunk::LEN, claims).await;
+        let found = first_around_gaps(1..last.0.max(1), Chunk::LEN, claims).await;
+        let Found { first, gap } = self.search_remnants(found, |it| span(it).end > sought).await;
         // The search believed the archive, and a feed must skip nothing.
         let settled = |height| async move {
             self.archived_header(Height(height), newest).await.map(|it| span(Span::of(&it.header)))
@@ -114,6 +116,26 @@ impl Settled {
                 Err(refusal)
             }
             _ => Ok(Height(first)),
+        }
+    }
+
+    /// Goes on with a search that has ended just after a lost chunk, whose last batches may be remnants
+    /// (X18). Each of those is an object of its own.
+    async fn search_remnants(&self, found: Found, holds: impl Fn(Span) -> bool) -> Found {
+        let holds = &holds;
+        let claims = |height| async move {
+            let read = move |archive: Archive| async move { archive.header(Height(height)).await };
+            Ok(holds(Span::of(&self.archives.read(read).await?.header)))
+        };
+        if !found.gap.as_ref().is_some_and(is_lost) {
+            return found;
+        }
+        let last = found.first - 1;
+        match claims(last).await {
+            Ok(true) => first_around_gaps(Chunk::of(Height(last)).first().0..last, 1, claims).await,
+            Ok(false) => Found { gap: None, ..found },
+            Err(refusal) if is_lost(&refusal) => found,
+            Err(refusal) => Found { gap: Some(refusal), ..found },
         }
     }
 

@@ -121,12 +121,15 @@ impl SparseTree {
     }
 }
 
-/// `None` for what every archive lacks or has damaged. An outage is still a failure.
+/// Whether every archive lacks an object or has it damaged, as opposed to an outage.
+pub(super) fn is_lost(refusal: &Refusal) -> bool {
+    *refusal == Code::Pruned.into() || *refusal == Code::Internal.into()
+}
+
+/// `None` for what is lost. An outage is still a failure.
 fn unless_lost<T>(read: Result<T, Refusal>) -> Result<Option<T>, Refusal> {
     match read {
-        Err(refusal) if refusal == Code::Pruned.into() || refusal == Code::Internal.into() => {
-            Ok(None)
-        }
+        Err(refusal) if is_lost(&refusal) => Ok(None),
         read => read.map(Some),
     }
 }

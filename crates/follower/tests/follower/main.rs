@@ -16,6 +16,7 @@ mod member;
 mod merchants;
 mod mounts;
 mod readers;
+mod remnants;
 mod restarts;
 mod senders;
 mod settled;
