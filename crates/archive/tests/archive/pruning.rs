@@ -5,7 +5,7 @@ use std::{cell::Cell, fs, path::Path, time::Duration};
 use larkspur_archive::{
     Access, Archive, Archives, Checks, Chunk, Keeper, Location, Object, PruningGate, Unneeded,
 };
-use larkspur_chain::{Kept, Record, Source, UncertifiedBatch, Write};
+use larkspur_chain::{Kept, PartialBatch, Record, Source, UncertifiedBatch, Write};
 use larkspur_proof::{Batch, Height, Round};
 use larkspur_store::{Options, Store};
 use tokio::time::sleep;
@@ -23,6 +23,11 @@ struct Node {
 impl Node {
     /// Its log begins at `oldest`, and has a file for each `per_file` batches.
     fn new(chain: &Chain, oldest: usize, per_file: usize) -> Self {
+        Self::with_ids_up_to(Height(0), chain, oldest, per_file)
+    }
+
+    /// The same, but it has only the ids of the batches up to `last_bare`.
+    fn with_ids_up_to(last_bare: Height, chain: &Chain, oldest: usize, per_file: usize) -> Self {
         let (dir, options) =
             (tempfile::tempdir().unwrap(), Options { file_bytes: 1, ..Options::default() });
         let mut store = Store::open(dir.path(), chain.fixture.committee.clone(), options).unwrap();
@@ -32,7 +37,10 @@ impl Node {
             let mut records = Vec::new();
             for batch in batches {
                 store.ids.add(batch.header(), &batch.entries);
-                records.push(Record::Batch(UncertifiedBatch::of(batch), Source::Inline));
+                records.push(match batch.header().height <= last_bare {
+                    true => Record::partial(&PartialBatch::bare(batch)),
+                    false => Record::Batch(UncertifiedBatch::of(batch), Source::Inline),
+                });
                 records.push(Record::Certificate(batch.certified.clone()));
             }
             store.writer.commit(&Write { records, safety_state: Default::default() }).unwrap();
@@ -248,6 +256,24 @@ async fn a_half_pruned_chunk_goes_once_each_of_its_remnants_is_intact() {
     salvage(&Chain::of(50).fork().grown_to(60).batches[59..]).await.unwrap();
     assert_eq!(salvage(&chain.batches[48..]).await.unwrap_err().fault.kind(), "rival");
     assert!(!prunes(&stage.archive, &chain, 49).await);
+}
+
+/// With fewer copies, the holders of the first batches of this log have pruned them, so no writer can
+/// gather those. The archive has every payload that the node has.
+#[tokio::test]
+#[should_panic(expected = "it waits for batches that nobody can archive")]
+async fn known_issue_a_member_waits_for_remnants_of_batches_that_nobody_has_whole() {
+    let chain = Chain::of(64);
+    let (stage, node) =
+        (Stage::with(&chain).await, Node::with_ids_up_to(Height(56), &chain, 49, 16));
+    for object in [Object::Batches(Chunk(1)), Object::Headers(Chunk(1))] {
+        stage.store.poke(object, None).await;
+    }
+    stage.archive.salvage(Chunk(1), chain.batches[56..].into()).await.unwrap();
+    assert!(prunes(&stage.archive, &chain, 57).await);
+    node.release(64, Keeper::Archives);
+    let outcome = node.during(&stage.archive, node.outcome()).await;
+    assert_eq!(outcome, (65, 0), "it waits for batches that nobody can archive");
 }
 
 pub fn in_directory(chain: &Chain, path: &Path) -> Archive {
