@@ -56,10 +56,8 @@ pub async fn run(
         }
         // A node that has no finalized state may still show the last post.
         if !now.is_mismatched {
-            if let Some(posted) = reading.note(
-                "read the last post",
-                last_posted(&node, (&monitor.log, &follower), &mut known, &mut start).await,
-            ) {
+            let read = last_posted(&node, (&monitor.log, &follower), &mut known, &mut start).await;
+            if let Some(posted) = reading.note("read the last post", read) {
                 monitor.posted.send_replace(posted);
             }
         }
