@@ -113,7 +113,8 @@ pub async fn run(args: Args, output: Output) -> Result {
     }
     // Everyone lists before anyone signs, so there may be no declaration yet.
     if args.abandon || args.lost || !args.shares.is_empty() {
-        check_right_to_sign(args.lost, loss, &current, declared(&args.shares, &current)?)?;
+        let declared = declared(&args.shares, &current, &closing.seal)?;
+        check_right_to_sign(args.lost, loss, &current, declared)?;
     }
     if !args.abandon {
         let how = match loss {
@@ -170,6 +171,20 @@ async fn better_plans(
              presented after its window"
         );
         all.push((reason, NEW_PLAN));
+    }
+    let mut stranded = own.stranded;
+    for slot in closing.batches.iter().flat_map(|it| it.entries.slots()) {
+        stranded.remove(slot.id());
+    }
+    if let count @ 1.. = stranded.len() {
+        let reason = format!(
+            "this plan drops {count} transactions that your member has in blocks after a lost one, \
+             and that may have been confirmed"
+        );
+        all.push((
+            reason,
+            "open another window with a new plan, for their holders to present them",
+        ));
     }
     Ok(all)
 }
@@ -234,15 +249,15 @@ fn check_right_to_sign(
     ))
 }
 
-/// The members whose files declare a loss, for this restart or for another.
-fn declared(paths: &[PathBuf], current: &Committee) -> Result<MemberSet> {
+/// The members whose files declare a loss, for this restart or for another from the same base.
+fn declared(paths: &[PathBuf], current: &Committee, seal: &Seal) -> Result<MemberSet> {
     let mut members = MemberSet::default();
     for path in paths {
         let shares = read::<MemberShares>(path, "lkrs")?;
-        let verified = shares.verify_declaration(current);
-        (verified.with_context(|| format!("{} is not of this committee", path.display())))
-            .map_err(invalid)
-            .advise("leave it out")?;
+        let verified = shares.verify_declaration(current, seal);
+        let reason = || format!("{} is of another network, or of another restart", path.display());
+        (verified.with_context(reason).map_err(invalid))
+            .advise("leave it out, or have its operator sign this plan")?;
         if shares.has_lost {
             members.insert(shares.member);
         }
