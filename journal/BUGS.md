@@ -675,3 +675,22 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [3524](3524-bug-a-watcher-that-was-away-never-pruned.md) A watcher that was away never checked a round or pruned again.
 - [3525](3525-bug-forcing-called-a-paid-order-oversized.md) Forcing called a paid order oversized.
 - [3526](3526-bug-a-stalled-settlement-port-said-serving.md) A stalled settlement port said SERVING.
+- [3210](3210-bug-a-follower-proved-nothing-from-before-a-retirement.md) A follower proved nothing from before the ledger's key was retired.
+- [3211](3211-bug-a-wait-gave-up-on-an-old-proof.md) `status --wait` gave up on an old proof while the ledger restarted.
+- [3212](3212-bug-one-server-hid-a-retirement-from-the-online-check.md) One server hid a retirement from the online check.
+- [3213](3213-bug-a-stopped-till-took-the-ledgers-proofs.md) A till that had stopped at rival closing proofs still took the ledger's proofs.
+- [3214](3214-bug-a-retired-key-moved-an-exact-position.md) A retired key moved a payment's exact position.
+- [3261](3261-bug-a-position-in-a-remnant-could-not-be-looked-up.md) A position in a remnant could not be looked up.
+- [3262](3262-bug-with-fewer-copies-a-lost-chunk-stops-a-members-pruning.md) Open bug: with fewer copies, a lost chunk stops a member's pruning.
+- [3320](3320-bug-a-declaration-of-loss-counted-for-any-restart.md) A declaration of loss counted for any restart.
+- [3321](3321-bug-blocks-after-a-damaged-one-were-dropped-in-silence.md) A restart dropped the blocks after a damaged one, in silence.
+- [3322](3322-bug-status-called-a-dropped-confirmation-certified.md) `status` called a dropped confirmation certified.
+- [3323](3323-bug-one-dropped-confirmation-stopped-settle.md) One dropped confirmation kept `settle` from proving the kept ones.
+- [3370](3370-bug-wallet-export-trusted-a-note-that-was-written-anew.md) `wallet export` trusted a note that was written anew.
+- [3371](3371-bug-wallet-export-called-a-paid-number-unpaid.md) `wallet export` called a paid number unpaid.
+- [3372](3372-bug-a-settled-only-follower-gave-a-part-as-the-whole.md) A settled-only follower gave a part as the whole.
+- [3373](3373-bug-one-unpaid-order-cost-the-report-while-the-members-were-down.md) One unpaid order cost the report while the members were down.
+- [3374](3374-bug-the-guides-respelt-an-id-that-was-already-paid.md) The guides respelt an id that was already paid.
+- [3375](3375-bug-submit-lines-ignored-its-own-proofs.md) `submit --lines` ignored its own proofs.
+- [3376](3376-bug-pay-gave-up-when-the-next-attempts-search-began.md) `pay` gave up when the next attempt's search began.
+- [3505](3505-bug-disowning-a-lost-receipt-voided-those-before-it.md) Disowning a lost receipt voided those before it.
