@@ -1,13 +1,21 @@
 //! Which settled batches a follower may skip or prune (X13).
 
-use std::{convert::Infallible, sync::Arc};
+use std::{convert::Infallible, sync::Arc, time::Duration};
 
-use larkspur_archive::{Archive, Archives, Checks, Custody, Keeper, Unneeded};
+use larkspur_archive::{Archive, Archives, Checks, Chunk, Custody, Keeper, Object, Unneeded};
 use larkspur_chain::Kept;
 use larkspur_proof::Height;
-use tokio::sync::watch;
+use tokio::{
+    sync::watch,
+    time::{Instant, timeout},
+};
 
 use crate::{config::Upstream, shared::Shared};
+
+/// How long an archive has to show where it ends.
+const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(10);
+/// An archive whose head has not moved for this long is not being filled in.
+const STANDSTILL: Duration = Duration::from_secs(10);
 
 impl Shared {
     fn custody(&self) -> Custody {
@@ -35,15 +43,25 @@ impl Shared {
 
     /// Passes on what is `unneeded`, and who keeps it.
     pub(crate) async fn release(&self, unneeded: &watch::Sender<Unneeded>) -> Infallible {
-        let (mut custody, mut changes) = (self.custody(), unneeded.subscribe());
+        // The members' logs alone count here, as the gate reads any archive to prune by.
+        let mut custody = Custody::new(&self.config.committee, Archives::from_iter([]), 1);
+        let (mut changes, mut lag) = (unneeded.subscribe(), None::<Lag>);
         loop {
             // It fails only without a sender.
             _ = changes.changed().await;
             let mut unneeded = *changes.borrow_and_update();
-            if self.config.retention.is_some() && self.archive_to_prune_by().is_none() {
+            let archive = self.archive_to_prune_by();
+            let may_be_outdated = self.config.archive.is_none()
+                && (lag.is_some() || self.pruning.awaited() > Height(0));
+            if self.config.retention.is_some() && (archive.is_none() || may_be_outdated) {
                 let kept = custody.check(self.known().newest(), None).await;
-                unneeded.settled = kept.of_settled(unneeded.settled);
-                unneeded.keeper = Keeper::Others(kept);
+                if let (Some(archive), Kept::UpTo(pruned)) = (archive, kept) {
+                    lag = Lag::find(archive, pruned, lag).await;
+                }
+                if archive.is_none() || lag.is_some_and(Lag::is_lasting) {
+                    unneeded.settled = kept.of_settled(unneeded.settled);
+                    unneeded.keeper = Keeper::Others(kept);
+                }
             }
             self.pruning.release(unneeded);
         }
@@ -67,5 +85,32 @@ impl Shared {
             self.off_thread(move |it| Ok(it.reader.header(height)?)).await.ok()?
         };
         self.pruning.run(Checks { archives, copies: 1, own_header }).await
+    }
+}
+
+/// An archive that ends before the last batch that the members have pruned.
+#[derive(Clone, Copy)]
+struct Lag {
+    head: Height,
+    since: Instant,
+}
+
+impl Lag {
+    /// Looks at the archive again. `before` is what the last look found.
+    async fn find(archive: &Archive, pruned: Height, before: Option<Self>) -> Option<Self> {
+        let look = async {
+            let head = archive.head().await.ok()?.certified.header.height;
+            // A writer's head may wait far behind its newest chunks (X11).
+            let has_chunk = archive.has(Object::Headers(Chunk::of(pruned))).await.ok()?;
+            (head < pruned && !has_chunk).then_some(head)
+        };
+        let head = timeout(ARCHIVE_TIMEOUT, look).await.ok()??;
+        before.filter(|it| it.head == head).or(Some(Self { head, since: Instant::now() }))
+    }
+
+    /// Whether the archive is an old copy, or is retired. Then the members have pruned by another, and
+    /// what it lacks is not lost. One that replaces a lost archive lags too, but its head moves.
+    fn is_lasting(self) -> bool {
+        self.since.elapsed() >= STANDSTILL
     }
 }

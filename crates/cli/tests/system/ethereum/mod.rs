@@ -16,6 +16,7 @@ mod old_rounds;
 mod outages;
 mod posting;
 mod providers;
+mod readers;
 mod resending;
 mod rot;
 
