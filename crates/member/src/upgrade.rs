@@ -84,10 +84,10 @@ pub fn unless_handed_over(error: OpenError, config: &Config) -> RunError {
 
 /// The binary beside this one with `.previous` added to its name, and the earlier protocol that it speaks.
 /// `None` also if it could not open the store.
-pub fn previous_binary(is_store_of_earlier_version: bool) -> Option<(PathBuf, u32)> {
+pub fn previous_binary(is_store_open_to_any: bool) -> Option<(PathBuf, u32)> {
     let previous = std::env::current_exe().ok()?.with_added_extension("previous");
     let spoken = protocol_of_binary(&previous).filter(|&spoken| spoken < protocol())?;
-    (is_store_of_earlier_version || spoken >= FIRST_PROTOCOL_OF_STORE).then_some((previous, spoken))
+    (is_store_open_to_any || spoken >= FIRST_PROTOCOL_OF_STORE).then_some((previous, spoken))
 }
 
 fn protocol_of_binary(binary: &Path) -> Option<u32> {

@@ -99,3 +99,17 @@ async fn a_binary_whose_successor_has_written_the_data_starts_that_again() {
     write_release(&next, protocol() + 1);
     assert_hands_over(BINARY.as_ref(), &dir).await;
 }
+
+#[tokio::test]
+async fn a_member_that_loses_its_disk_before_the_upgrade_starts_the_previous_binary() {
+    let dir = unpack().await;
+    let (path, installed) = (dir.path().join(CONFIG), dir.path().join("larkspur"));
+    let config = Config { next_binary: Some(installed.clone()), ..Config::load(&path).unwrap() };
+    fs::write(&path, config.to_toml().unwrap()).unwrap();
+    fs::remove_dir_all(&config.data).unwrap();
+    fs::create_dir(&config.data).unwrap();
+    fs::copy(BINARY, &installed).unwrap();
+    write_release(&dir.path().join("larkspur.previous"), 10);
+    assert_hands_over(&installed, &dir).await;
+    assert!(!config.data.join("manifest").exists(), "it has made a store");
+}

@@ -29,7 +29,9 @@ impl Member<'_> {
         stop: &CancellationToken,
     ) -> Result<bool, RunError> {
         let is_of_earlier_version = store.is_of_earlier_version()?;
-        let previous = upgrade::previous_binary(is_of_earlier_version);
+        // An empty disk says nothing of the committee, so only `next_binary` shows an upgrade under way.
+        let is_new_in_upgrade = store.is_new() && self.config.next_binary.is_some();
+        let previous = upgrade::previous_binary(is_of_earlier_version || is_new_in_upgrade);
         if !is_of_earlier_version && previous.is_none() {
             return Ok(true);
         }
