@@ -11,7 +11,7 @@
 3. A backlog is pruned only once a batch that absorbs a later round has settled (R18). So a committee must write in order to make room.
 4. A file is pruned only once its ids are in a run, and after a stall a whole backlog's ids expire at once. With 29 million, that is one run of 1 GB.
 
-**The fix.** The store alone judges the room, in five states, and keeps a reserve of 8 MiB in each directory (W32). The reserve is allocated beyond the end of an empty file, so nothing writes or copies it. Trees go before it does, which is also how a disk starts that 0.3.0 has filled. With large payloads trees give little, so such a start also drops the unfinished write that met the last block.
+**The fix.** The store alone judges the room, in five states, and keeps a reserve of 8 MiB in each directory (W32). The reserve is allocated beyond the end of an empty file, so nothing writes or copies it. Trees go before it does, which is also how a disk starts that 0.3.0 has filled. With large payloads trees give little, so such a start also drops the unfinished write that met the last block. Such a disk starts, but may still need to be grown ([3410](3410-bug-members-waited-for-room-that-only-they-could-make.md)).
 
 A member's log waits for room, which to the replica is a slow disk. Its last margin is spent only near the settled height, so that idle batches cannot use it up during a long stall. On a full disk, a run takes only the ids that hold up the next file.
 

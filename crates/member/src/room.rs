@@ -19,7 +19,8 @@ use larkspur_api::{
     v1::{StatusRequest, member_client::MemberClient},
 };
 use larkspur_base::BaseLedger;
-use larkspur_proof::{Height, MemberId, MemberSet};
+use larkspur_chain::{HistoryBound, Write};
+use larkspur_proof::{Committee, Height, MemberId, MemberSet};
 use larkspur_store::{Reader, Room};
 use tokio::{
     sync::watch,
@@ -40,11 +41,41 @@ const ASK_TIME: Duration = Duration::from_secs(1);
 
 /// Whether the log may take a write that would leave this much `room`.
 pub fn may_append(room: Room, log: &Reader, ledger: &dyn BaseLedger) -> bool {
-    let is_settling = || {
-        let settled = ledger.kept_round().map_or(Height(0), |it| it.header.settled_height);
-        log.heights().is_none_or(|held| *held.end() <= settled.plus(MAX_UNSETTLED_BATCHES))
-    };
-    room > Room::Full || room == Room::Full && is_settling()
+    room > Room::Full || room == Room::Full && is_settling(log, ledger)
+}
+
+fn is_settling(log: &Reader, ledger: &dyn BaseLedger) -> bool {
+    let settled = ledger.kept_round().map_or(Height(0), |it| it.header.settled_height);
+    log.heights().is_none_or(|held| *held.end() <= settled.plus(MAX_UNSETTLED_BATCHES))
+}
+
+/// Decides when a replica's log may grow. The last margin of an exhausted disk is kept until the ledger
+/// has closed a round that puts the whole log below the history bound, and is then spent to absorb it.
+pub struct AppendGate {
+    committee: Arc<Committee>,
+    /// The close of such a round, for the log as it was when it began to wait.
+    released_at_ms: Option<u64>,
+}
+
+impl AppendGate {
+    pub fn new(committee: Arc<Committee>) -> Self {
+        Self { committee, released_at_ms: None }
+    }
+
+    pub fn admits(&mut self, write: &Write, log: &Reader, ledger: &dyn BaseLedger) -> bool {
+        if may_append(log.make_room_for(write), log, ledger) {
+            self.released_at_ms = None;
+            return true;
+        }
+        self.released_at_ms = self.released_at_ms.or_else(|| {
+            let newest = log.header(*log.heights()?.end()).ok()??;
+            Some(HistoryBound::released_at_ms(&self.committee, &newest))
+        });
+        let closed_ms = ledger.kept_round().map(|it| it.header.closed_ms);
+        closed_ms.zip(self.released_at_ms).is_some_and(|(closed_ms, due_ms)| closed_ms >= due_ms)
+            && is_settling(log, ledger)
+            && log.fits(write)
+    }
 }
 
 /// Finds out whether the members that have room are still a quorum.

@@ -39,7 +39,7 @@ const FRAME_BYTES: usize = 64 << 10;
 /// Each state also has the restrictions of those with more room.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Room {
-    /// Under a sixteenth of the minimum. Only starting and pruning write.
+    /// Under a sixteenth of the minimum. Only starting and pruning write, and the batches that pruning needs.
     Exhausted,
     /// Under a quarter of it. Trees are deleted, and the log grows only as far as settlement needs.
     Full,
@@ -79,7 +79,12 @@ impl Reader {
 
     /// The same for this commit.
     pub fn make_room_for(&self, write: &Write) -> Room {
-        self.make_room((FRAME_BYTES + write.records.iter().map(bytes_of).sum::<usize>()) as u64)
+        self.make_room(frame_bytes(write))
+    }
+
+    /// Whether this commit fits on the disk at all, without the reserve. Does not block.
+    pub fn fits(&self, write: &Write) -> bool {
+        self.free_bytes().is_ok_and(|free| free >= frame_bytes(write) + SLACK_BYTES)
     }
 
     /// Gives up the reserve, so that the owner can finish a write to a file of its own that has found the
@@ -97,6 +102,10 @@ impl Reader {
     pub fn free_bytes(&self) -> Result<u64, Error> {
         self.0.directory.free_bytes()
     }
+}
+
+fn frame_bytes(write: &Write) -> u64 {
+    (FRAME_BYTES + write.records.iter().map(bytes_of).sum::<usize>()) as u64
 }
 
 fn bytes_of(record: &Record) -> usize {

@@ -15,6 +15,7 @@ mod damage;
 mod disks;
 mod epochs;
 mod ethereum;
+mod exhausted_disks;
 mod files;
 mod flood;
 mod followers;

@@ -91,8 +91,9 @@ impl Process<'_> {
             base.ledger.clone(),
             self.openings.clone(),
         );
+        let gate = crate::room::AppendGate::new(committee.clone());
         let (disk, disk_threads) =
-            Disk::start(log, ledger, openings, input_sender.clone(), metrics.clone())?;
+            Disk::start(log, gate, ledger, openings, input_sender.clone(), metrics.clone())?;
         let signer = RemoteShares::start(&seat.keys, &tasks, input_sender.clone(), status.clone());
         let workers = Workers::new(self.pool.clone(), input_sender, metrics.clone());
         let mut driver = Driver {
