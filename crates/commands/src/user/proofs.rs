@@ -28,6 +28,12 @@ pub async fn read_proof(path: &Path, client: &Client) -> Result<Inclusion> {
     verify_held(path, &inclusion, client).await.map(|()| inclusion)
 }
 
+/// Whether a verified proof is final. A restart may have dropped a pre-confirmation, which only the ledger can tell.
+pub async fn stands(client: &Client, proof: &Inclusion) -> bool {
+    let Inclusion::Certified(held) = proof else { return proof.is_final() };
+    client.check(held).await.is_ok_and(|it| it.is_final() && it.header() == proof.header())
+}
+
 /// [`verify_proof`], but the ledger decides on a pre-confirmation that its epoch's closing header rules
 /// out. A restart may have kept its position (Z9), and otherwise there is evidence.
 pub async fn verify_held(path: &Path, inclusion: &Inclusion, client: &Client) -> Result {
@@ -58,12 +64,21 @@ async fn learn_epoch(header: Option<&Header>, client: &Client) -> Result {
     }
 }
 
-/// For a command that waits: outlasts an outage in which the file's epoch cannot be learnt.
+/// For a command that waits: outlasts an outage in which the file's epoch cannot be learnt, or the
+/// ledger cannot confirm what a retired key has signed (H17).
 pub async fn wait_for_epoch_of(path: &Path, client: &Client) {
     let Ok(inclusion) = read_unwrapped(path).and_then(|bytes| decode_proof(path, bytes)) else {
         return;
     };
     while learn_epoch_of(&inclusion, client).await.is_err_and(|it| it.exit() == Exit::Failed) {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    }
+    let is_outage = |it: larkspur_client::Error| {
+        it.is_transient() && it.code() != Some(larkspur_client::Code::NotFound)
+    };
+    while client.committee().file().ledger.contract().is_none()
+        && client.verify_inclusion(&inclusion).await.is_err_and(is_outage)
+    {
         tokio::time::sleep(Duration::from_secs(1)).await;
     }
 }
