@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::{Context, anyhow};
-use futures::{StreamExt, stream};
+use futures::future::join_all;
 use larkspur_client::{Client, Inclusion, Outcome, Route, Submission};
 use larkspur_proof::{Preconfirmation, Transaction, Via, codec::Codec};
 use larkspur_store::small_file::{self, Writing};
@@ -66,8 +66,8 @@ pub async fn submit(
     mention_extras(&numbers, &payloads, output);
     refuse_leftovers(dir, &numbers)?;
     let transactions = saved(dir, signing.sign_all(client, &payloads, via).await?, signing)?;
-    let mut outcomes = saved_outcomes(client, dir, &transactions, &numbers).await;
-    send_the_rest(client, &transactions, route, &mut outcomes).await;
+    let mut outcomes = send_all(client, &transactions, route).await;
+    confirm_by_saved_proofs(client, dir, (&transactions, &numbers), &mut outcomes).await;
     let known = client.committees();
     let keep = |((transaction, outcome), line): ((&Transaction, &Outcome), &usize)| {
         let path = dir.join(line.to_string());
@@ -161,52 +161,44 @@ fn saved(dir: &Path, new: Vec<Transaction>, signing: &TransactionArgs) -> Result
 }
 
 /// Members forget the id of an expired transaction. Its line is confirmed if its saved proof has settled.
-async fn saved_outcomes(
+async fn confirm_by_saved_proofs(
     client: &Client,
     dir: &Path,
-    transactions: &[Transaction],
-    numbers: &[usize],
-) -> Vec<Outcome> {
-    let mut outcomes = vec![Outcome::Unknown { last_refusal: None }; transactions.len()];
+    (transactions, numbers): (&[Transaction], &[usize]),
+    outcomes: &mut [Outcome],
+) {
     let now_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
     let file = |index: usize| dir.join(format!("{}.lkpc", numbers[index]));
+    let is_open = |&it: &usize| !matches!(outcomes[it], Outcome::Confirmed(_));
     let is_old = |&it: &usize| transactions[it].id().expiry_ms() < now_ms && file(it).exists();
-    let old = Vec::from_iter((0..transactions.len()).filter(is_old));
-    // Otherwise each line would wait for a ledger that does not answer.
-    if old.is_empty() || client.ledger_status().await.is_err() {
-        return outcomes;
-    }
+    let old = Vec::from_iter((0..transactions.len()).filter(is_open).filter(is_old));
     let check = async |index: usize| {
         let proof = user::read_proof(&file(index), client).await.ok()?;
         let stands = proof.id() == transactions[index].id() && user::stands(client, &proof).await;
         stands.then_some((index, proof))
     };
-    let mut checked = stream::iter(old).map(check).buffer_unordered(SAVED_PROOFS_AT_ONCE);
-    while let Some(found) = checked.next().await {
-        if let Some((index, Inclusion::Certified(proof))) = found {
-            outcomes[index] = Outcome::Confirmed(proof);
+    for some in old.chunks(SAVED_PROOFS_AT_ONCE) {
+        // Otherwise every line would wait for a ledger that does not answer.
+        if client.ledger_status().await.is_err() {
+            return;
+        }
+        for found in join_all(some.iter().map(|&index| check(index))).await {
+            if let Some((index, Inclusion::Certified(proof))) = found {
+                outcomes[index] = Outcome::Confirmed(proof);
+            }
         }
     }
-    outcomes
 }
 
-async fn send_the_rest(
-    client: &Client,
-    transactions: &[Transaction],
-    route: Route,
-    outcomes: &mut [Outcome],
-) {
-    let is_open = |&it: &usize| !matches!(outcomes[it], Outcome::Confirmed(_));
+async fn send_all(client: &Client, transactions: &[Transaction], route: Route) -> Vec<Outcome> {
+    let mut outcomes = vec![Outcome::Unknown { last_refusal: None }; transactions.len()];
     let submission =
         |it: usize| Submission { transaction: transactions[it].clone(), token: it as u64, route };
-    let open = Vec::from_iter((0..transactions.len()).filter(is_open).map(submission));
-    if open.is_empty() {
-        return;
-    }
+    let all = Vec::from_iter((0..transactions.len()).map(submission));
     let (submitter, mut answers) = client.bulk();
     client.ready().await;
     let sending = async move {
-        submitter.submit(open).await;
+        submitter.submit(all).await;
     };
     let reading = async {
         while let Some(some) = answers.next().await {
@@ -214,4 +206,5 @@ async fn send_the_rest(
         }
     };
     tokio::join!(sending, reading);
+    outcomes
 }
