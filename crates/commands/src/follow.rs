@@ -107,8 +107,17 @@ async fn start_before(client: &Client, since_ms: u64) -> Result<Start> {
     Ok(Start::Height(Height(height_at(client, since_ms).await?.0.saturating_sub(1))))
 }
 
+/// A follower refuses a time that its log has not reached. A feed then begins where that log ends.
 async fn height_at(client: &Client, time_ms: u64) -> Result<Height> {
-    while_busy(async || client.height_at(time_ms).await).await.map_err(user::explain_search)
+    let ask = async || match client.height_at(time_ms).await {
+        Err(error) if error.code() == Some(Code::CatchingUp) => {
+            let newest = client.source_status(0).await.ok().and_then(|it| it.certified);
+            let earlier = newest.filter(|it| it.header.log_time_ms < time_ms);
+            earlier.map(|it| it.header.height.next()).ok_or(error)
+        }
+        answer => answer,
+    };
+    while_busy(ask).await.map_err(user::explain_search)
 }
 
 /// Prints what lies within the bounds that were given.
@@ -142,13 +151,12 @@ impl Printer {
             Query { since_ms: self.since_ms, until_ms: self.until_ms, ..Query::of(senders) };
         let (mut pages, mut next) = (client.find_entries(query), None);
         while self.left > 0 {
-            let page = match while_busy(async || pages.next().await).await {
-                Ok(Some(page)) => page,
-                Ok(None) => break,
+            let ask = async || match pages.next().await {
                 // A feed waits for what the follower lacks, or reads it elsewhere.
-                Err(error) if error.code() == Some(Code::CatchingUp) => break,
-                Err(error) => return Err(user::explain_search(error)),
+                Err(error) if error.code() == Some(Code::CatchingUp) => Ok(None),
+                answer => answer,
             };
+            let Some(page) = while_busy(ask).await.map_err(user::explain_search)? else { break };
             page.excerpts
                 .iter()
                 .try_for_each(|it| self.print_entries(it.header(), it.positions()))?;
