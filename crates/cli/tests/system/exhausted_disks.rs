@@ -1,6 +1,6 @@
 //! Committees in which f+1 members' logs wait for room, so that only their own pruning can help (W32).
 
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use larkspur_client::Route;
 use larkspur_harness::{cluster::Options, faults::Action, layout::Setting};
@@ -50,6 +50,9 @@ async fn prunes_unaided(mut stage: Stage, left_mib: u64) {
 async fn members_prune_by_a_round_that_they_have_no_room_to_absorb() {
     let Some(mut stage) = with_backlog().await else { return };
     let due_ms = released_at_ms(&stage).await;
+    // An earlier round would release the oldest file while they still have room.
+    let due = SystemTime::UNIX_EPOCH + Duration::from_millis(due_ms);
+    until("the backlog has expired", async || SystemTime::now() >= due).await;
     stage.hit_all(Action::LedgerResume).await;
     let late = stage.round_once("a round closes after that", |it| it.closed_ms >= due_ms).await;
     until("a batch has absorbed it", async || {
@@ -65,4 +68,18 @@ async fn members_prune_by_a_round_that_they_have_no_room_to_absorb() {
 async fn members_spend_their_last_margin_on_the_round_that_releases_their_logs() {
     let Some(stage) = with_backlog().await else { return };
     prunes_unaided(stage, 6).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "it has made no room")]
+async fn known_issue_members_with_no_room_for_a_batch_never_prune_their_backlog() {
+    // A test that is expected to fail can be skipped only by failing.
+    let mut stage = with_backlog().await.expect("it has made no room, as nothing was tested");
+    let due_ms = released_at_ms(&stage).await;
+    let dirs = SMALL.map(|member| stage.cluster.layout().member(member));
+    let _ballast = dirs.each_ref().map(|dir| ballast(dir, free_mib(dir)));
+    stage.hit_all(Action::LedgerResume).await;
+    let late = stage.round_once("a round closes after that", |it| it.closed_ms >= due_ms).await;
+    stage.round_once("three more close", |it| it.round >= late.round.plus(3)).await;
+    assert!(stage.status(SMALL[0]).await.oldest_height.0 > 1, "it has made no room");
 }
