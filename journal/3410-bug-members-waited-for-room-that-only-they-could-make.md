@@ -18,3 +18,5 @@ To prune by the ledger's clock alone would need no write. But it deletes batches
 **What is left.** The margin (64 MiB by default) must hold all that comes before the late round: pending payloads, and the forced transactions of earlier rounds. A disk that 0.3.0 has filled with large payloads has no margin. Such disks must be grown.
 
 **The tests.** `crates/cli/tests/system/exhausted_disks.rs`.
+
+A test of what is left was withdrawn, as its members found room in one run of ten. Its ballast leaves up to 1 MiB, and deleted trees add to that, which is the likely reason.

@@ -69,17 +69,3 @@ async fn members_spend_their_last_margin_on_the_round_that_releases_their_logs()
     let Some(stage) = with_backlog().await else { return };
     prunes_unaided(stage, 6).await;
 }
-
-#[tokio::test]
-#[should_panic(expected = "it has made no room")]
-async fn known_issue_members_with_no_room_for_a_batch_never_prune_their_backlog() {
-    // A test that is expected to fail can be skipped only by failing.
-    let mut stage = with_backlog().await.expect("it has made no room, as nothing was tested");
-    let due_ms = released_at_ms(&stage).await;
-    let dirs = SMALL.map(|member| stage.cluster.layout().member(member));
-    let _ballast = dirs.each_ref().map(|dir| ballast(dir, free_mib(dir)));
-    stage.hit_all(Action::LedgerResume).await;
-    let late = stage.round_once("a round closes after that", |it| it.closed_ms >= due_ms).await;
-    stage.round_once("three more close", |it| it.round >= late.round.plus(3)).await;
-    assert!(stage.status(SMALL[0]).await.oldest_height.0 > 1, "it has made no room");
-}
