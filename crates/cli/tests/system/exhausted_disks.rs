@@ -1,6 +1,6 @@
 //! Committees in which f+1 members' logs wait for room, so that only their own pruning can help (W32).
 
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use larkspur_client::Route;
 use larkspur_harness::{cluster::Options, faults::Action, layout::Setting};
@@ -50,6 +50,9 @@ async fn prunes_unaided(mut stage: Stage, left_mib: u64) {
 async fn members_prune_by_a_round_that_they_have_no_room_to_absorb() {
     let Some(mut stage) = with_backlog().await else { return };
     let due_ms = released_at_ms(&stage).await;
+    // An earlier round would release the oldest file while they still have room.
+    let due = SystemTime::UNIX_EPOCH + Duration::from_millis(due_ms);
+    until("the backlog has expired", async || SystemTime::now() >= due).await;
     stage.hit_all(Action::LedgerResume).await;
     let late = stage.round_once("a round closes after that", |it| it.closed_ms >= due_ms).await;
     until("a batch has absorbed it", async || {
