@@ -694,3 +694,8 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [3375](3375-bug-submit-lines-ignored-its-own-proofs.md) `submit --lines` ignored its own proofs.
 - [3376](3376-bug-pay-gave-up-when-the-next-attempts-search-began.md) `pay` gave up when the next attempt's search began.
 - [3505](3505-bug-disowning-a-lost-receipt-voided-those-before-it.md) Disowning a lost receipt voided those before it.
+- [3260](3260-bug-a-follower-that-read-an-old-copy-never-pruned.md) A follower that read an old copy of an archive never pruned.
+- [3377](3377-bug-follow-could-not-start-beyond-a-settled-only-followers-log.md) `follow --since` could not start beyond a settled-only follower's log.
+- [3410](3410-bug-members-waited-for-room-that-only-they-could-make.md) Members waited for room that only they could make.
+- [3411](3411-bug-a-member-that-lost-its-disk-in-an-upgrade-stayed-down.md) A member that lost its disk in an upgrade stayed down.
+- [3506](3506-bug-abandoned-receipts-stop-a-ledger-that-is-restored-again.md) Abandoned receipts stop a ledger that is restored again.
